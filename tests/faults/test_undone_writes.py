@@ -1,11 +1,14 @@
 """A write that was made and undone since a backup is not made again, though its REST catalog keeps no trace of it."""
 
+import json
 import shutil
+import uuid
 
 import pytest
 
 from harness import wait_until
 from harness.services.gateway import Answer, Gateway, Request
+from harness.services.s3 import s3_env
 from harness.system.files import matches
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from tests.faults.test_restored_writes import REST_COMMIT, WRITES, Backup, Scene
@@ -83,6 +86,33 @@ def test_a_commit_that_has_begun_goes_on_though_a_clone_has_removed_the_ticket(i
             assert real.start(1, 1).client().wait_ended("w")["state"] == "complete"
 
 
+def test_a_create_that_fails_leaves_its_schema_its_empty_folder(iceberg_rest, tmp_path):
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        (folder := iceberg_rest.warehouse / lake.schema).mkdir(exist_ok=True)
+        assert lake.run("CREATE TABLE t AS SELECT 1 / value AS n FROM range(1)") == "DIVISION_BY_ZERO"
+        wait_until(lambda: not matches(folder, "*"), "the write to be collected")
+    assert folder.exists()
+
+
+def test_a_create_whose_ticket_was_denied_is_taken_over_after_a_restart(new_cluster, s3, iceberg_rest):
+    def put_in_bucket(request: Request) -> Answer:
+        request.body = json.dumps(json.loads(request.body) | {"location": s3.new_url()}).encode()
+        request.headers = {name: value for name, value in request.headers.items() if name.lower() != "content-length"}
+        return request.forward()
+
+    iceberg_rest.pyiceberg().create_namespace(schema := f"s{uuid.uuid4().hex}")
+    with Gateway(s3.endpoint) as bucket, Gateway(iceberg_rest.url) as catalog:
+        catalog.on('^POST .*"stage-create": ?true', put_in_bucket, ALWAYS)
+        denied, settings = [], {"catalog": f"lake={catalog.url}"}
+        cluster = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 0)
+        bucket.on("^PUT ", lambda it: denied.append(it) or Answer(403, b"<Code>AccessDenied</Code>"), ALWAYS)
+        cluster.client().submit(f"CREATE TABLE lake.{schema}.t AS SELECT 1 AS n", id="w")
+        cluster.coordinators[0].kill(), bucket.clear()
+        status = cluster.start(1, 0).client().wait_for("w", lambda it: it["stats"]["takeovers"] or it["error"])
+    assert denied and status["error"] is None
+
+
 def test_a_create_runs_on_though_its_disk_is_mounted_only_after_the_restart(iceberg_rest, tmp_path):
     scene = Backup(tmp_path, iceberg_rest.url, "create")
     # A second write is planned when the schema's folder, which stands for the mount, is there.
@@ -101,5 +131,7 @@ def test_a_ticket_does_not_make_the_folder_of_a_disk_that_is_missing(iceberg_res
     with lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
         lake = Lake(*own, iceberg_rest.pyiceberg())
         create(lake, "t", properties={"write.data.path": f"file://{tmp_path}/disk/t", "format-version": "1"})
-        lake.direct("COMMENT ON TABLE t IS 'new'")
-    assert not (tmp_path / "disk").exists()
+        seen = []
+        lake.gateway.on(REST_COMMIT, lambda it: seen.append((tmp_path / "disk").exists()) or it.forward())
+        assert lake.run("COMMENT ON TABLE t IS 'new'") == "complete"
+    assert seen == [False]

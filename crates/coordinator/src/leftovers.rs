@@ -56,17 +56,23 @@ impl Leftovers {
         }
     }
 
-    pub async fn expect(&self, catalogs: &Catalogs, query: &QueryId, change: &Change) -> Result<(), QueryError> {
+    /// Returns the intent to accept instead, if the write has to do without its ticket.
+    pub async fn expect(
+        &self,
+        catalogs: &Catalogs,
+        query: &QueryId,
+        change: &Change,
+    ) -> Result<Option<Intent>, QueryError> {
         let intent = Intent::decode(&change.intent)?;
         if intent.changes_anything() {
             let note = keys::write(query, &change.token).into();
             self.store.put(&note, encode_note(&intent, &change.intent).into()).await.map_err(unavailable)?;
         }
-        let Some(catalog) = catalogs.get(&intent.catalog) else { return Ok(()) };
+        let Some(catalog) = catalogs.get(&intent.catalog) else { return Ok(None) };
         if change.has_rows {
             catalog.make_landmark(&intent).await?;
         }
-        catalog.issue_ticket(&intent).await
+        catalog.issue_ticket(intent).await
     }
 
     /// A note that is older than `stray_before`, by the store's clock, and that no query owns, will never have one.
@@ -152,6 +158,7 @@ impl Leftovers {
                     && let Some(catalog) = service.catalogs.get(&intent.catalog)
                 {
                     catalog.remove_ticket(&intent).await;
+                    catalog.remove_landmark(&intent).await;
                 }
             }
         }

@@ -127,7 +127,16 @@ pub async fn analyze_pinned(pinned: Pinned, tables: &dyn Tables, capacity: Capac
     let (pinned, shows_plan) = (with_statistics(pinned, &request).await, request.shows_plan());
     let reads_groups = pinned.as_ref().is_ok_and(|pinned| reads_groups(&request, pinned));
     let analyzed = match request.write {
-        Some(_) => analyze_write(request, pinned, tables, context, capacity, &memory).await?,
+        Some(ref write) => {
+            let target =
+                write.target(&context).ok().filter(|_| request.mode == Mode::Run && request.description.is_none());
+            let repeat =
+                target.map(|target| Repeat { target, kind: write.kind().to_owned(), has_rows: write.has_rows() });
+            match (analyze_write(request, pinned, tables, context.clone(), capacity, &memory).await, repeat) {
+                (Err(error), Some(repeat)) => repeat.analyze(error, tables, &context, capacity, &memory).await?,
+                (analyzed, _) => analyzed?,
+            }
+        }
         // Even dropping the tree is recursive, so it is a step whatever became of the tables.
         None => memory.run(move || plan(&request, &pinned?, &context, capacity))?,
     };
@@ -268,6 +277,40 @@ async fn analyze_write(
         let change = Change { kind, token, has_rows: write.has_rows(), intent: intent.encode()? };
         Ok(Analyzed { change: Some(change), write: layout.map(|layout| layout.spec), ..analyzed })
     })
+}
+
+/// A write that cannot be bound. It may have been made before a restore, and its tables dropped or changed since.
+struct Repeat {
+    target: TableName,
+    kind: String,
+    has_rows: bool,
+}
+
+impl Repeat {
+    /// A statement with nothing left to do if its catalog knows the request, and otherwise the `error`.
+    async fn analyze(
+        self,
+        error: QueryError,
+        tables: &dyn Tables,
+        context: &Context,
+        capacity: Capacity,
+        memory: &Memory,
+    ) -> Result<Analyzed, QueryError> {
+        if error.code.retryable() || error.code == ErrorCode::PermissionDenied {
+            return Err(error);
+        }
+        // Any request will do, since a repeat is known before its request is looked at.
+        let planned = tables.plan_write(&self.target, holdfast_catalog::Request::Insert).await;
+        let Some(Plan { intent, .. }) = planned.ok().filter(|it| it.intent.earlier_count.is_some()) else {
+            return Err(error);
+        };
+        let Self { kind, has_rows, .. } = self;
+        let change = Change { kind, token: intent.token.clone(), has_rows, intent: intent.encode()? };
+        let count = || {
+            plan(&statement::resolve(statement::write::COUNT, context)?, &PinnedTables::default(), context, capacity)
+        };
+        Ok(Analyzed { change: Some(change), ..memory.run(count)? })
+    }
 }
 
 /// Asks the catalog for the intent, and checks the user's rights to the columns that this shows.

@@ -47,7 +47,7 @@ impl Catalog {
     }
 
     /// If no file was written there. With it go the table's `data` and the table's own folder, if they are empty too.
-    pub(super) async fn remove_landmark(&self, intent: &Intent) {
+    pub async fn remove_landmark(&self, intent: &Intent) {
         let Operation::Write(write) = &intent.operation else { return };
         let (Some(path), Base::New(table)) = (self.own_landmark(intent), &write.base) else { return };
         let location = parse_address(table.location()).ok().as_ref().and_then(path_on_disk);

@@ -74,36 +74,28 @@ impl TableWrite {
         Ok(())
     }
 
-    /// Storage that refuses such a file has never had it.
     async fn lacks_ticket(&self, storage: &Storage) -> Result<bool> {
-        let (Some(ticket), files) = (&self.ticket, self.files(storage)) else { return Ok(false) };
+        let Some(ticket) = &self.ticket else { return Ok(false) };
         if !ticket.is_on_same_disk().await {
             return Ok(false);
         }
-        let probe = format!("{}-{:x}", ticket.file, rand::random::<u64>());
-        let lack = match files.written_at(&ticket.file).await {
-            Err(error) if error.code == ErrorCode::SnapshotGone && ticket.is_on_same_disk().await => {
-                files.put(&probe, Bytes::new()).await.map(|()| true)
-            }
-            found => found.map(|_| false),
-        };
-        match lack {
-            Ok(true) => files.remove(&probe).await,
-            Err(error) if !will_pass(&error) => return Ok(false),
-            _ => {}
+        match self.files(storage).written_at(&ticket.file).await {
+            Err(error) if error.code == ErrorCode::SnapshotGone => Ok(ticket.is_on_same_disk().await),
+            Err(error) if will_pass(&error) => Err(error),
+            _ => Ok(false),
         }
-        lack
     }
 }
 
 impl Catalog {
-    /// Before a write is accepted.
-    pub async fn issue_ticket(&self, intent: &Intent) -> Result<()> {
-        let Operation::Write(write) = &intent.operation else { return Ok(()) };
-        let Some(ticket) = &write.ticket else { return Ok(()) };
+    /// Before a write is accepted. If its storage refuses the ticket, it returns an intent without one to accept instead.
+    pub async fn issue_ticket(&self, mut intent: Intent) -> Result<Option<Intent>> {
+        let Operation::Write(write) = &mut intent.operation else { return Ok(None) };
+        let Some(ticket) = write.ticket.take() else { return Ok(None) };
         match write.files(&self.readers.storage).put(&ticket.file, Bytes::new()).await {
+            Ok(()) => Ok(None),
             Err(error) if will_pass(&error) => Err(error),
-            _ => Ok(()),
+            Err(_) => Ok(Some(intent)),
         }
     }
 
@@ -121,7 +113,11 @@ impl Catalog {
         if let Operation::Write(write) = &intent.operation
             && let Some(ticket) = &write.ticket
         {
-            write.files(&self.readers.storage).remove(&ticket.file).await;
+            match parse_address(&ticket.file) {
+                // The store would also remove each empty folder above it, which may be a schema or a mount point.
+                Ok(file) if file.volume == Volume::Disk => _ = tokio::fs::remove_file(format!("/{}", file.path)).await,
+                _ => write.files(&self.readers.storage).remove(&ticket.file).await,
+            }
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use holdfast_ledger::{Appended, LedgerError};
-use holdfast_protocol::{QueryContext, QueryError, QueryLog};
+use holdfast_protocol::{Acceptance, Change, Entry, QueryContext, QueryError, QueryLog};
 use holdfast_scheduler::owner::Shape;
 
 use super::deferred::LONGEST_DEFERRAL;
@@ -19,9 +19,14 @@ impl QueryService {
         let query = &request.query;
         // A cancel that finds nothing in the ledger must find this instead, for as long as the acceptance is under way.
         let listed = self.being_planned.list(query, Some(&request.user.name));
-        let Planned { record, log, forecasts, room, result_key, .. } = self.plan_and_hold(request, &listed).await?;
-        if let Some(change) = &log.acceptance.change {
-            self.leftovers.expect(&self.catalogs, query, change).await?;
+        let Planned { mut record, mut log, forecasts, room, result_key, .. } =
+            self.plan_and_hold(request, &listed).await?;
+        if let Some(change) = &log.acceptance.change
+            && let Some(intent) = self.leftovers.expect(&self.catalogs, query, change).await?
+        {
+            let change = Some(Change { intent: intent.encode()?, ..change.clone() });
+            record.entries[0] = Entry::Accepted(Acceptance { change, ..Acceptance::clone(&log.acceptance) }.into());
+            log = Arc::new(QueryLog::new(query.clone(), &record).expect("the record starts with an acceptance"));
         }
         let context = log.acceptance.context.clone();
         let source = OptionFuture::from(result_key.map(|key| self.find_source(key, &context))).await;
