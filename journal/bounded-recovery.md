@@ -81,6 +81,26 @@ Churn is `large-fleet-storm`, the loss of the owner, and 45 s without two of the
 The answers of `d9ff3d8a` were right. It got through the scans more slowly than `8a86cb85` in all three pairs, also without churn. We do not know why.
 Over such slow links the reads of tables time out on both builds, and two short pairs that were cut off went one each way.
 
+### As a benchmark
+That scene was not kept, so we wrote it anew as `scripts/bench outlive`: `largest:32`, links of 20 Mbit/s, and otherwise as above. The caches and reuse are off, and all else is the default.
+The machine was shared with builds and other tests, at a load of 40 to 500 on 32 cores, and up to three runs shared eight of those. So the times are rough. These are all its runs.
+
+| build | seed | outcome | seconds | times calm | workers gone | outputs lost unsaved | saved ones given up | rebuilds |
+|---|---|---|---|---|---|---|---|---|
+| `71aa7ecf` | calm | Right | 528 | | 0 | [88](bugs/faults-slow-holder-loses-its-outputs.md) | 0 | 191 |
+| | 301 | Right | 1,110 | 2.1 | 186 | 19 | 0 | 49 |
+| | 302 | Right | 1,287 | 2.4 | 216 | 26 | 0 | 67 |
+| | 303 | **Stopped** at our limit, with 1,724 of 1,725 tasks done | 1,501 | 2.8 | 250 | 31 | 0 | 84 |
+| `8a86cb85` | 301 | **Stopped** at our limit. It had come to a standstill by 740 s. | 1,501 | | 252 | 354 | 1,118 | 1,155 |
+| `9ff0919d`, unoptimized | 303 | **Stopped** at our limit, with 1,497 of 1,540 tasks done. Its scans were short of CPU. | 1,501 | | 250 | 21 | 0 | 35 |
+| | 304, 305 | Stopped by us at 56% and 58% of the tasks, to leave the cores to seed 303 | 1,050 | | | 12, 10 | 0, 0 | 16, 19 |
+
+A rebuild is an attempt, so a task that is made again in pieces counts several times. Each run with a seed had one takeover. The limit is now 2,400 s.
+
+On the release build the scans take nearly twice their calm time. The rest of the time goes to the last readers: their tasks take 40 to 120 s over these links, where a worker lasts 96 s.
+Seed 302 showed two congested stages that each ran on the same half of the workers, and [they now share it](bugs/faults-last-readers-outlast-their-workers.md).
+**Three seeds on one release build have yet to finish.**
+
 ## A fault test whose scene changed
 `test_store_backlog.py` held an output back only after it had killed the holder. Its 38 outputs are now restored within milliseconds of the kill, so the hold often came too late,
 and the test waited in vain for a read. It now sets the hold first. A second case has few enough outputs to be read directly, as all were before, and each case asserts which way they went.

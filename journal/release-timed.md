@@ -59,6 +59,14 @@ Under `harsh`, the long queries' p95 over all seeds fell from 36.1 to 23.8 s. Fo
 - The fleet was busier than the 60% that the rate was meant to give, so the old build's times include much queueing.
 - A run has 16 long queries, so its p95 is its slowest.
 
+### Seed 1
+We played its arrivals and faults again on `71aa7ecf`, at scale 0.02, so that little but waiting was left. The machine was overloaded. All 530 answers were right, and no long query took over 10 s.
+
+A coordinator vanishes at 3.35 s. Seven short queries that were sent within the next 2.7 s took 8.2 to 9.3 s: the benchmark's client waits 8 s for a silent coordinator before it tries another.
+The seed's first long query comes at 3.4 s, and picks its coordinator at random. It was spared this time. If it is not, it starts 8 s late, beside two others, and just before a worker vanishes at 14.8 s.
+That would be 8 of the 15 s by which the slowest long query was later than calm. The calm run was also the fastest of the three, at 8.4 s against 14.5 and 27.2.
+We found no fault in the engine, and **this is not proved**: the profiles of that run were not kept.
+
 ## Reuse, many files, commits and a long `MERGE`
 These are of `cb4ded69` alone. The planning had all 32 cores. The rest ran side by side, on six to ten cores each.
 

@@ -11,6 +11,7 @@ So 800 outputs, at 10 requests a second and with workers that last 40 s, were ne
 
 **Fix.** Outputs that lie within 1 MiB of each other in a bundle go to one worker, which fetches them with one request. Small outputs are what drains and background saves bundle.
 Stages that are congested together now share half of the workers, where each had its own half, and two readers shared one link.
+The real scene has not yet finished on a build with these changes: [its runs](../bounded-recovery.md#as-a-benchmark) were stopped.
 
 **Cost.** The message that orders a restore has changed. A worker holds such a span in memory while it unpacks it.
 Outputs that were saved one by one, as under `write-through`, still take a request each. And a fleet that cannot move a stage's inputs within a worker's life cannot finish it:
