@@ -27,4 +27,4 @@ A write that is committing cannot be failed so. It is tried after that hold, and
 | A write for every owner that has lasted | Only from the second strike. The first is cleared with the next record, as a takeover may be of thousands of idle queries. |
 
 ## What is left
-A query that lets a task finish, or runs for 3 s, before it kills each owner is not caught. Nor is one that kills it before the claim is written.
+A query that lets a task finish, or runs for 3 s, before it kills each owner [is not caught](bugs/security-query-kills-its-owners-late.md). Nor is one that kills it before the claim is written.

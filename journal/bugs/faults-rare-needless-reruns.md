@@ -12,6 +12,6 @@ So does `sim play crates/simulator/experiments/wide-terabyte.txt churn=large-fle
 when it worked out how long a task takes. And it took a task for done once one piece was. The last two made an output's readers seem nearly finished, so that its rebuild seemed too early.
 
 We first suspected the owner of keeping to a forecast that had changed, and had it take a rebuild back that had not begun. That changed nothing: the same 9 of 16 seeds failed, at the same attempts. It was undone.
-With the mended check none of the 16 fails. The first two of the three old seeds no longer fail, and were not traced further.
+With the mended check none of the 16 fails. The three old seeds pass at `71aa7ecf` with the old check too, so they show nothing either way, and the second was never explained.
 
 **Test.** `crates/simulator/scenarios/doomed-by-a-small-budget.txt`, `crates/simulator/scenarios/heavy-drains.txt`

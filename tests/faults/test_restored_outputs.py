@@ -33,7 +33,7 @@ def scan(new_cluster, tables, s3, services, proxy):
 
 def test_a_few_readers_do_not_each_ask_the_store_for_every_small_output(scan, tables, proxy):
     cluster, query = scan(durability="write-through")
-    client, (owner,), before = cluster.client(), cluster.coordinators, proxy.count("GET")
+    client, (owner,) = cluster.client(), cluster.coordinators
     # The restores of ten outputs are still under way when the readers start.
     late = [f"/s0-t{task}-" for task in range(OUTPUTS - 10, OUTPUTS)]
     proxy.hold("/facts/last.parquet", *late)
@@ -43,12 +43,15 @@ def test_a_few_readers_do_not_each_ask_the_store_for_every_small_output(scan, ta
     wait_until(lambda: owner.events("output_restored") >= OUTPUTS - len(late), "all other restores")
     proxy.hold(*late)
     wait_until(lambda: client.profile(query).where(stage=1), "the readers")
+    wait_until(lambda: cluster.workers[0].metric("running_attempts") > 1, "the readers to start")
+    # However often the held restores have been repeated by now, each needs at most one more request.
+    before = proxy.count("GET")
     proxy.release()
 
     Oracle(tables).check(SQL, client.result(query))
     assert 2 <= client.profile(query).stages[1]["tasks"] < 64
     # Direct reads would take two requests for each output and reader.
-    assert proxy.count("GET") - before < OUTPUTS + 2 * len(late)
+    assert proxy.count("GET") - before < 2 * len(late)
 
 
 def test_the_outputs_of_a_bundle_are_restored_with_one_request(scan, tables, proxy):
