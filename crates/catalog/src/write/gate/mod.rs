@@ -348,7 +348,7 @@ impl<'a> Survey<'a> {
         if lists.len() < pinned.len() {
             let usual = || format!("{}/metadata", self.subject.location());
             let folder = self.files.address(&self.table().map_or_else(usual, |table| manifests::folder(table)))?;
-            for file in self.files.storage.descendants(&folder).await? {
+            for file in self.files.manifest_lists_in(&folder).await? {
                 if file.location.filename().and_then(snapshot_of_list).is_some_and(|id| pinned.contains(&id)) {
                     lists.push(ListSource::File(folder.at(file.location).to_string()));
                 }
