@@ -41,6 +41,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Borrowing a cache miss from another worker](borrowing.md)
 - [A "not found" that was out of date](stale-not-found.md)
 - [A query that kills its workers](poison-tasks.md)
+- [A query that kills its owners without a word](probation.md)
 - [Telling a sick worker from a sick service](sick-workers.md)
 - [Upgrading without losing a query](upgrades.md)
 - [A ledger format that can grow, and a version that cannot be forgotten](ledger-format.md)
@@ -68,6 +69,8 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Many commits to one table](many-commits.md)
 - [Compaction, expiry, orphan files and rollback](upkeep.md)
 - [One gate for every deletion of a table's file](deletion-gate.md)
+- [What a REST catalog forgets, the table's folder must remember](tombstones-of-tables.md)
+- [Telling that an Iceberg file was overwritten](overwritten-iceberg-files.md)
 - [Deleting outdated metadata files](outdated-metadata.md)
 - [Statements that are being planned while files are deleted](submissions-and-deletions.md)
 - [Requests that outlive their statements](late-requests.md)
@@ -209,6 +212,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [What proves that a ledger has gone back in time](proof-of-a-rewind.md)
 - [Keeping two lives of one id apart](timelines.md)
 - [Keeping an old disk of etcd from voting](old-disks.md)
+- [Knowing a write that was made and undone since a backup](tickets-of-writes.md)
 - [Acting on a closed port](vetoes.md)
 - [Suspicions about the ledger and restores](leads-of-the-ledger.md)
 - [Tying access rules to tables and columns](bindings-of-rules.md)

@@ -37,6 +37,18 @@ Now it goes only for dbt's suffix, and where a rule names the table. Any other w
 The same test found that a column which was only retyped or renamed counted as taking its neighbour's place, and that former names were lost when a column was retyped, or left out of one build.
 A column is now pushed only if more columns stand before it than did, and a namesake inherits the former names.
 
+## What two more tests found
+Most of their bugs had one of three causes.
+
+| cause | now |
+|---|---|
+| The past was looked up by name, apart from the pin or the plan | It goes by [the id of the table that was met](bugs/security-check-and-act-meet-different-tables.md). |
+| Any other name of the same id was taken for a former one | [Second names](bugs/security-second-name-is-taken-for-a-rename.md) are told from those that were left. |
+| Nothing bounded a binding, or their number | [Names that the rules treat alike](bugs/security-binding-outgrows-the-ledger.md) are thinned, and [dropped tables](bugs/growth-bindings-of-vanished-tables.md) forgotten sooner. |
+
+Each change that took away a false alarm opened a hole in its first version, which the second test found: a renamed column passed for a replaced one, a planned drop for one that was made,
+and a rule that never decided for one that was moved. An exception now needs a fact that only the harmless case has.
+
 ## What it does not do
 It follows no values, and knows nothing of a table that is made and renamed by another engine between two looks. The bindings of tables that other engines drop stay in the ledger:
 to prove that a table has not just been renamed would take loading every table of its catalog.

@@ -9,6 +9,7 @@ from pyiceberg.types import StringType
 from harness import wait_until
 from harness.known_issues import outcome
 from harness.services.gateway import Answer, Gateway
+from harness.system.files import matches
 from harness.workloads.lake import ALWAYS
 
 DENIED = "PERMISSION_DENIED"
@@ -122,7 +123,7 @@ def test_a_secret_column_that_took_a_listed_name_stays_hidden(start, rest):
 
 def test_a_drop_that_was_not_made_lifts_no_rule(start, rest, tmp_path):
     def bindings() -> int:
-        return len(list(tmp_path.rglob("ledger/binding/[0-9a-f]*")))
+        return len(matches(tmp_path, "*/ledger/binding/[0-9a-f]*"))
 
     rules = '{ table = "salaries*", allow = [] }, { allow = ["read", "write"] }'
     run, bob = start(rules, rest.url)

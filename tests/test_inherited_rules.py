@@ -4,6 +4,7 @@ import pytest
 
 from harness import wait_until
 from harness.known_issues import outcome
+from harness.system.files import matches
 
 NO_TEMPORARIES = '{ table = "*__dbt_*", allow = [] },'
 HIDING = '{ table = "people*", allow = ["read"], hidden_columns = ["ssn"] },'
@@ -57,7 +58,7 @@ def test_a_rule_that_was_briefly_mistyped_holds_again(start, tmp_path):
 
 def test_the_bindings_of_earlier_builds_are_forgotten(start, tmp_path):
     def bindings() -> int:
-        return len(list(tmp_path.rglob("ledger/binding/[0-9a-f]*")))
+        return len(matches(tmp_path, "*/ledger/binding/[0-9a-f]*"))
 
     run, bob = start(HIDING + OTHERS)
     for _ in range(6):
@@ -65,6 +66,6 @@ def test_the_bindings_of_earlier_builds_are_forgotten(start, tmp_path):
     assert bindings() >= 12
     # An edit starts the survey, which otherwise comes every five minutes.
     (tmp_path / "access.toml").write_text(f"rule = [{NO_TEMPORARIES}{HIDING}{OTHERS}]")
-    # Two names of the present table, and three of the last that was dropped.
-    wait_until(lambda: bindings() <= 5, "the survey")
+    # The present table and the last that was dropped stay. So may one that was being bound as it was dropped.
+    wait_until(lambda: bindings() <= 8, "the survey")
     assert bob("TABLE people") == [(1,)]

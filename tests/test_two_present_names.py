@@ -7,6 +7,7 @@ import pytest
 
 from harness.known_issues import outcome
 from harness.services import emulators
+from harness.system.files import matches
 
 PARQUET = {
     "InputFormat": "org.apache.hadoop.hive.ql.io.parquet.MapredParquetInputFormat",
@@ -56,6 +57,6 @@ def test_a_rule_that_fits_both_names_has_had_its_turn(start, tables, tmp_path):
     rules = '{ users = ["bob"], catalog = "w", allow = ["read"] }, { table = "people", allow = [] }'
     root, bob = start(rules, f"w=warehouse:{tmp_path}/w")
     root.query("CREATE TABLE w.default.people AS SELECT 1 id")
-    (tables / "people").symlink_to(next((tmp_path / "w").rglob("*.metadata.json")).parents[1])
+    (tables / "people").symlink_to(matches(tmp_path / "w", "**/*.metadata.json")[0].parents[1])
     root.query("TABLE holdfast.default.people")
     assert outcome(bob, "TABLE w.default.people") == [(1,)]

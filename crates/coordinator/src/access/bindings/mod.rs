@@ -4,30 +4,21 @@
 //! table's lasting id, that name, and the lineage of its columns. It is written before the statement goes on. Under any
 //! later name the table is found by its id, and is then also under the rules for its former names.
 //!
-//! A binding has no rule in it, and takes nothing away by itself. So an edit of the file takes effect at once, and makes no rename forgotten.
+//! A binding takes nothing away by itself. So an edit of the file takes effect at once, and makes no rename forgotten.
 
-use std::collections::{BTreeSet, HashMap};
-use std::sync::LazyLock;
-use std::time::Duration;
+mod dropped;
+mod names;
+
+use std::collections::BTreeSet;
 
 use datafusion::catalog::TableProvider;
 use holdfast_catalog::{Found, Lineage, Location, TableName};
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
-use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
 use super::rules::Rules;
 use crate::service::QueryService;
-
-/// For so long a table that is made under a dropped one's name is compared with that.
-const DROPPED_IS_KEPT: Duration = Duration::from_secs(7 * 86_400);
-/// Of the earlier names that the same rules fit. Otherwise each rebuild could add one.
-const MOST_NAMES_ALIKE: usize = 4;
-/// A name whose catalog does not answer in this time is taken for a former one, until it does.
-const PATIENCE_WITH_OTHER_NAMES: Duration = Duration::from_secs(5);
-const SPARE_A_HANGING_CATALOG: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -167,39 +158,6 @@ impl Bindings<'_> {
         Ok(self.past(Binding { came_from, columns, vacant_names, ..own }, &others))
     }
 
-    /// `None` if its catalog does not say.
-    async fn still_has_its_name(self, binding: &Binding) -> Option<bool> {
-        static HANGING: LazyLock<Cache<String, ()>> =
-            LazyLock::new(|| Cache::builder().time_to_live(SPARE_A_HANGING_CATALOG).build());
-        let ([name, schema, table], mut found) = (&binding.name, Found::default());
-        let Some(catalog) = self.service.catalogs.get(name) else { return Some(false) };
-        if HANGING.contains_key(name) {
-            return None;
-        }
-        let described = timeout(PATIENCE_WITH_OTHER_NAMES, catalog.describe(schema, table, &mut found)).await;
-        match described.inspect_err(|_| HANGING.insert(name.clone(), ())).ok()? {
-            Ok(Some(_)) => Some(found.lasting_id().await.as_ref() == Some(&binding.table)),
-            Err(error) if error.code.retryable() => None,
-            Ok(None) | Err(_) => Some(false),
-        }
-    }
-
-    /// Finds out which of the table's other names are second ones, and which it has left.
-    async fn sort_names(self, binding: &mut Binding, others: &[Binding]) {
-        for other in others {
-            if binding.is_beside(other) || binding.is_renamed_from_or_to(other) {
-                continue;
-            }
-            match self.still_has_its_name(other).await {
-                Some(false) => binding.left.push(other.name.clone()),
-                Some(true) if self.still_has_its_name(binding).await == Some(true) => {
-                    binding.beside.push(other.name.clone());
-                }
-                Some(true) | None => {}
-            }
-        }
-    }
-
     /// Brings the ledger up to date with a table or a view that has been pinned as it is now.
     pub async fn bind(
         self,
@@ -267,16 +225,7 @@ impl Bindings<'_> {
         if let Some(latest) = earlier.iter().max_by_key(|it| (it.revision, it.name == binding.name)) {
             binding.revision = latest.revision + u64::from(latest.columns != binding.columns);
         }
-        let of_others = others.iter().flat_map(|other| other.came_from.iter().chain([&other.name]));
-        let of_others = of_others.filter(|name| !others.iter().any(|it| it.name == **name && binding.is_beside(it)));
-        let of_others = of_others.cloned().collect_vec();
-        let mut counts = HashMap::new();
-        let has_room = |former: &[String; 3]| {
-            let count = counts.entry(self.rules.fitting(&self.as_named_now(former, &name.catalog)));
-            *count.and_modify(|count| *count += 1).or_insert(1) <= MOST_NAMES_ALIKE
-        };
-        let came_from = binding.came_from.drain(..).chain(of_others).filter(|it| *it != binding.name);
-        binding.came_from = came_from.unique().filter(has_room).collect();
+        self.note_earlier_names(&mut binding, &others, &name.catalog);
         binding.dropped_at_us = None;
 
         for alive in others.iter().filter(|other| other.dropped_at_us.is_some()) {
@@ -286,47 +235,6 @@ impl Bindings<'_> {
             self.store(&binding, true).await?;
         }
         Ok(self.past(binding, &others))
-    }
-
-    /// Once the drop is certain. If this is missed, the table's bindings only stay.
-    pub async fn mark_dropped(self, name: &TableName, found: &Found) -> Result<(), QueryError> {
-        let Some(table) = found.lasting_id().await.filter(|_| self.rules.restrict_tables()) else { return Ok(()) };
-        let (name, dropped_at_us) = (self.least_twin(name), Some(self.service.ledger.clock().now_us()));
-        match self.stored(&table).await?.into_iter().find(|it| it.name == name) {
-            Some(binding) => self.store(&Binding { dropped_at_us, ..binding }, false).await,
-            None => Ok(()),
-        }
-    }
-
-    /// Deletes the bindings of dropped tables, once no next table needs them to be compared with.
-    pub async fn forget_dropped(self) -> Result<(), QueryError> {
-        let ledger = &self.service.ledger;
-        let cutoff_us = ledger.clock().us_before(DROPPED_IS_KEPT);
-        let marked = |bytes: &[u8]| Binding::decode(bytes).ok().and_then(|it| Some((it.dropped_at_us?, it.table)));
-        for (dropped_at_us, table) in ledger.find_bindings(marked).await? {
-            if dropped_at_us >= cutoff_us && self.is_last_under_any_name(&table).await? {
-                continue;
-            }
-            // If it lives on under a second name, or has been registered again, this takes the mark off.
-            for binding in self.stored(&table).await? {
-                self.look(&table_name(&binding.name), &[], Occasion::Use).await?;
-            }
-            let all = self.stored(&table).await?;
-            let is_dropped = |binding: &Binding| binding.dropped_at_us == Some(dropped_at_us);
-            for binding in all.iter().filter(|_| all.iter().any(is_dropped)).sorted_by_key(|it| is_dropped(it)) {
-                ledger.unbind(&binding.table, &key(&binding.name)).await?;
-            }
-        }
-        Ok(())
-    }
-
-    async fn is_last_under_any_name(self, table: &str) -> Result<bool, QueryError> {
-        for binding in self.stored(table).await? {
-            if self.service.ledger.table_bound_to(&key(&binding.name)).await?.is_some_and(|last| last == table) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     fn past(self, own: Binding, others: &[Binding]) -> Past {
@@ -379,10 +287,6 @@ impl Bindings<'_> {
 /// Whether the fault is the table's own, and not one of reaching it.
 fn is_broken(error: &QueryError) -> bool {
     error.code == ErrorCode::SnapshotGone || !error.code.retryable() && error.code != ErrorCode::PermissionDenied
-}
-
-fn table_name([catalog, schema, table]: &[String; 3]) -> TableName {
-    TableName::new(catalog, schema, table)
 }
 
 /// A schema's name may have dots in it.
