@@ -112,3 +112,18 @@ def test_the_bindings_of_a_folder_that_is_overwritten_do_not_pile_up(hiding, tab
         cluster.add_coordinator()
 
     assert happens(lambda: len(list(cluster.folder.glob("ledger/binding/[0-9a-f]*"))) < 8, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-thinned-name-is-forgotten.md")
+def test_a_later_rule_follows_one_of_many_renamed_columns(hiding, write_table, tables, tmp_path):
+    with scene():
+        _, bob = hiding
+        for prefix in ("old", "new"):
+            shutil.rmtree(tables / "wide", ignore_errors=True)
+            write_table("wide", "SELECT 1 id, " + ", ".join(f"'x' {prefix}_{it:03}" for it in range(200)))
+            assert bob.query("SELECT id FROM wide").rows == [(1,)]
+        rules = "{ table = 'marker', allow = [] }, { allow = ['read'], hidden_columns = ['old_199'] }"
+        (tmp_path / "access.toml").write_text(f"rule = [{rules}]")
+        assert happens(lambda: outcome(bob, "TABLE marker") == "PERMISSION_DENIED", 30)
+
+    assert outcome(bob, "SELECT new_199 FROM wide") == "PERMISSION_DENIED"
