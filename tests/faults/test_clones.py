@@ -285,11 +285,13 @@ def test_a_write_that_a_clone_has_ended_is_not_made_by_the_original(ending, tmp_
 def test_a_write_that_the_original_has_cancelled_is_not_made_by_a_clone(tmp_path):
     scene = Backup(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
     with scene.cluster("real") as real:
-        real.add_coordinator(sweep_seconds=3600)
+        real.add_coordinator()
         real.client().submit(WRITES["insert"], id="own", catalog="lake", schema=scene.schema)
         real.coordinators[0].freeze(), scene.back_up(), real.coordinators[0].thaw()
         assert real.client().cancel("own")["state"] == "cancelled"
-        real.client().cancel("w")
+        # A cancel gives the warehouse only a second, and then leaves the refusal to a sweep.
+        records = tmp_path / "warehouse/_catalog"
+        wait_until(lambda: any('"own"' in it.read_text() for it in records.glob("*.json")), "the refusal")
     with scene.cluster("backup") as clone:
         client = clone.start(1, 1).client()
         assert client.wait_ended("own")["error"]["code"] == "COMMIT_CONFLICT"
@@ -307,10 +309,12 @@ def test_a_clone_does_not_cancel_a_write_that_the_original_has_made_since_the_ta
 
 def test_the_refusals_of_many_cancelled_writes_do_not_race_each_other(new_cluster, s3):
     with Gateway(s3.endpoint) as bucket, ThreadPoolExecutor(16) as pool:
-        settings = {"catalog": f"local=warehouse:{s3.new_url()}", "sweep_seconds": 3600}
+        settings = {"catalog": f"local=warehouse:{(root := s3.new_url())}", "sweep_seconds": 1}
         client = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 0).client()
         client.query("CREATE TABLE local.default.t (n bigint)")
         writes, offers = [client.submit("INSERT INTO local.default.t VALUES 1")["id"] for _ in range(16)], []
         bucket.on(REFUSAL, lambda it: offers.append(it) or it.forward(), ALWAYS)
         assert {status["state"] for status in pool.map(client.cancel, writes)} == {"cancelled"}
-        assert len(offers) <= len(writes)
+        wait_until(lambda: f"{2 + len(writes):020}.json" in s3.objects(f"{root}/_catalog"), "a record for each")
+        # A cancel that runs out of time may give up an offer in the middle.
+        assert len(offers) <= 2 * len(writes)

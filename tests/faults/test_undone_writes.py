@@ -67,7 +67,8 @@ def test_no_ticket_stays_of_a_write_that_is_made_cancelled_or_submitted_twice(ic
     with scene.cluster("real") as real:
         client = real.start(1, 0).client()
         client.submit(WRITES["create"], id="twice", **session)
-        client.cancel("twice")
+        client.wait_for("twice", lambda status: status["stats"]["takeovers"])
+        assert client.cancel("twice")["state"] == "cancelled"
         real.add_worker()
         assert client.wait_ended("w")["state"] == "complete"
         wait_until(lambda: not matches(folder, "**/_pending*"), "the tickets to go")

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from harness.known_issues import outcome, scene
 from harness.services.gateway import Answer, Gateway
 from harness.workloads.lake import ALWAYS
@@ -85,8 +85,10 @@ def test_a_restored_ledger_does_not_create_a_view_again_that_has_been_dropped(ic
         made = Scene(tmp_path, gateway.url, "create")
         with made.cluster("real") as real:
             client = real.start(1, 1).client()
-            gateway.on("^POST .*/views ", lambda _: Answer(503), ALWAYS)
+            offers = []
+            gateway.on("^POST .*/views ", lambda it: offers.append(it) or Answer(503), ALWAYS)
             client.submit("CREATE VIEW v AS SELECT 1 AS n", id="view", catalog="lake", schema=made.schema)
+            wait_until(lambda: offers, "the first request")
         gateway.clear()
         made.back_up()
         with made.cluster("real") as real:
