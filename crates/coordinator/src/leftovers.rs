@@ -203,15 +203,9 @@ impl Leftovers {
         let is_unknown = !is_foreign && log.error().is_some_and(|it| it.code == ErrorCode::CommitUnknown);
         // A drop that ended unknown may have hidden a relation. Its own is then purged, and any other is put back.
         let counts_as_applied = is_applied || (is_unknown && intent.drops());
-        let ended = Ended {
-            query: &log.id,
-            is_applied: counts_as_applied,
-            is_unknown,
-            by,
-            note: &log.note,
-            is_foreign,
-            is_overdue,
-        };
+        let query = &log.id;
+        let ended =
+            Ended { query, is_applied: counts_as_applied, is_unknown, by, note: &log.note, is_foreign, is_overdue };
         let mut next = Next::Collected(Some(again_us));
         if (is_settled || is_unknown)
             && let Err(error) = memory.run_repeatable(|| catalog.tidy(&intent, ended, queries)).await
