@@ -25,9 +25,22 @@ listed keys found [a listing that grew](bugs/growth-each-sweep-lists-a-days-writ
 | After | 760 | 232 | 123 | 197 | 210 | 234 |
 
 The second run had an unoptimized build, which lacked the time limit for footers. It is no smaller in the first half hour, and about level from minute 24.
-That is too short to prove that it stays level: a run of an hour on a release build has not been made.
 
-## What still grows
-- The keys listed in the warehouse rose from 9 to 17 for each statement in the second run. Its tables had 4,670 metadata files, which are now kept for a day. Their listing is the likely cause.
-- The keys listed in the store rose from 3 to 8, where they had risen to 16.
-- Workers grew from 45 to 112 MiB, of 1 GiB. A profile showed footers and partial results, whose caches are bounded.
+## An hour on a release build
+One run of `scripts/bench soak`, on five cores of a machine that builds and tests shared, at a load of 30 to 230 on its 24. All 45,000 statements gave right answers.
+
+| minute | 5 | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|---|
+| The larger coordinator, MiB | 133 | 175 | 213 | 206 | 231 | 228 | 262 |
+| The larger worker, MiB of 1,024 | 46 | 59 | 82 | 96 | 112 | 124 | 136 |
+| Keys in etcd | 359 | 577 | 380 | 311 | 758 | 590 | 437 |
+| Requests to the warehouse, for each statement | 15.4 | 17.4 | 18.8 | 13.9 | 18.7 | 17.3 | 19.8 |
+| Keys listed there | 9.8 | 11.2 | 13.0 | 14.5 | 14.9 | 16.9 | 18.7 |
+| Requests to the store | 1.9 | 2.8 | 3.7 | 1.9 | 3.7 | 3.5 | 3.7 |
+| Keys listed there | 3.8 | 4.9 | 6.1 | 10.5 | 6.6 | 9.4 | 4.5 |
+
+- **Keys in the warehouse grew steadily**, all of them in the tables' folders of metadata: 3,500 in the first five minutes, and 38,000 in the last. [Their causes](bugs/growth-metadata-is-listed-whole.md) were mended after this run.
+- **Coordinators** stayed between 206 and 231 MiB from minute 20 to 50, and rose by 30 in the last ten minutes, in which they also got through the most statements. They are far within their budget, but this does not show that they are level.
+- **Workers** grew by about 1.3 MiB a minute to the end. An earlier profile showed footers and partial results. Those caches, and that of table data, are bounded, but an hour of this load does not fill them.
+- **Requests** rose by a quarter in the warehouse and doubled in the store, nearly all in the first 20 minutes. The collector looks at a write again whenever it is half as old again, which adds looks with the logarithm of the cluster's age, for a day.
+- **Keys in the store** have no trend after minute 10. The notes of writes are listed at up to a thousand for each sweep, in bursts.

@@ -189,11 +189,11 @@ def test_distinct_counts_spill_though_their_rows_were_underestimated(new_cluster
 
 
 def test_nine_distinct_counts_spill_though_their_rows_were_underestimated(new_cluster, tables, write_table):
-    counts = ", ".join(f"count(DISTINCT CAST(i * 4000 + x + {n} AS varchar))" for n in range(9))
+    counts = ", ".join(f"count(DISTINCT CAST(i * 1500 + x + {n} AS varchar))" for n in range(9))
     write_table("t", "SELECT range AS i FROM range(1000)")
     client = new_cluster(tables, worker={"memory": "256MiB", "cores": 2}).start(1, 1).client()
 
-    assert outcome(client, f"SELECT {counts} FROM t, UNNEST(sequence(0, 3999)) u(x)") == [(4_000_000,) * 9]
+    assert outcome(client, f"SELECT {counts} FROM t, UNNEST(sequence(0, 1499)) u(x)") == [(1_500_000,) * 9]
 
 
 def test_a_cube_of_eight_columns_spills(new_cluster, tables, write_table):

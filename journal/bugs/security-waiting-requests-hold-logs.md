@@ -13,6 +13,10 @@ different queries: `--log-cache-bytes` counts only the cache.
 The logs of live queries are bounded by `--live-query-memory` already, so polls are not charged. A page that was fetched ahead no longer keeps its log for 20 s.
 To keep only part of the log would not do: its columns and its inline pages can be large too.
 
-A log is still read before it is charged, and nothing bounds how many are read at once. On a release build the test's coordinator passed its 1 GiB in two runs of two.
+The logs that are being read share 128 MiB, which counted each once, though it takes four times its size for a moment. It now counts that. The cache of logs made room only after dozens of insertions,
+and now does so at once for a large log. A request for a profile is charged too.
+
+Before that, on a release build, the test's coordinator passed its 1 GiB in two runs of two, and on five cores it peaked at 900 MiB, 550 above its level before the requests. After it, an unoptimized build peaked at 830, 440 above.
+That is one run, and not the build that failed, so the bug stays open until the test passes steadily on a release build with many cores.
 
 **Test.** `tests/known_issues/test_waiting_requests.py::test_requests_that_wait_for_room_do_not_fill_the_memory_with_their_logs`
