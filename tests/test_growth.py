@@ -100,3 +100,24 @@ def test_a_change_of_rows_reads_no_more_manifests_for_having_waited_in_a_queue(n
         reads = sum(it.method == "GET" and ".avro" in it.path for it in list(bucket.seen))
         assert client.query("SELECT sum(v) FROM local.default.t").rows == [(9 * updates,)]
     assert reads / updates < 9
+
+
+def test_an_expiry_beside_a_reader_of_another_table_lists_no_metadata_files(new_cluster, s3):
+    listed = []
+
+    def note(request: Request) -> Answer:
+        answer = request.forward()
+        listed.append(answer.body)
+        return answer
+
+    with Gateway(s3.endpoint) as bucket:
+        settings = {"catalog": f"local=warehouse:{s3.new_url()}"}
+        cluster = new_cluster(None, env=s3_env(bucket.url), worker_env=s3.env, coordinator=settings).start(1, 1)
+        client, names = cluster.client(), {"catalog": "local", "schema": "default"}
+        for sql in ["CREATE TABLE t AS SELECT 1 AS n", "CREATE TABLE u AS SELECT 1 AS n", "TRUNCATE TABLE t"]:
+            client.query(sql, **names)
+        # Its result is never read, so it stays live.
+        client.submit("SELECT n, value FROM u, range(1000000000)", limits={"result_max_unread_size": "1B"}, **names)
+        bucket.on(r"^GET \S*list-type=2\S*metadata", note, ALWAYS)
+        client.query("ALTER TABLE t EXECUTE expire_snapshots(retention_threshold => '0s')", **names)
+    assert b"snap-" in b"".join(listed) and b".metadata.json" not in b"".join(listed)

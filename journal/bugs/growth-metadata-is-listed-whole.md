@@ -5,11 +5,11 @@ Kind: promise. State: fixed.
 
 **Showed.** From 10 to 19 keys for each statement in an hour.
 
-**Cause.** Metadata files are kept for a day. Their whole folder was listed every ten minutes for outdated ones, and for the leases of each write that had failed.
+**Cause.** Metadata files are kept for a day. Their whole folder was listed every ten minutes for outdated ones, for the leases of a write that had failed, and by each expiry that met a query of another table, for its snapshot's list.
 
 **Fix.** A search for manifest lists begins at their names, which sort after the versions. The next look for outdated files waits until the table's writes may have doubled them,
 or for a tenth of the time for which they are kept. Near the limit on their size it comes after a tenth as many writes. So the keys for each write are bounded on average, though each look lists more.
 
 **Cost.** An outdated file can stay 2.4 hours longer. Another engine's commits do not hasten a look.
 
-**Test.** `crates/coordinator/src/outdated_metadata.rs::a_look_waits_for_as_many_writes_as_the_last_one_asked_for`; `tests/test_growth.py::test_a_failed_write_lists_no_metadata_files`
+**Test.** `tests/test_growth.py::test_an_expiry_beside_a_reader_of_another_table_lists_no_metadata_files`. The pace of the looks has no test, and the hour was not run again.

@@ -9,7 +9,7 @@ neither is one of another size that keeps the number of rows, in a position dele
 By its contents such a file is exactly like those that Spark's `rewrite_table_path` leaves.
 
 **Fix.** A worker refuses a data or delete file that was written after the query's acceptance, by the clock of the table's store. The next query reads the new contents.
-[The journal](../overwritten-iceberg-files.md) has the ways that were weighed, and what a time cannot show.
+[The journal](../overwritten-iceberg-files.md) has the ways that were weighed, and what a time cannot show [stays open](tables-overwrite-that-keeps-its-time.md).
 
 **Cost.** Another engine's file that is written again with the same bytes fails the queries that are under way, with a retryable error. Our own files have one more property in their footer.
 

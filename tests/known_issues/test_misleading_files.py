@@ -1,8 +1,11 @@
 """Files and folders that look sound, and do not hold what their writer meant."""
 
+import os
 import struct
+from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
 from sqlalchemy import text
@@ -82,3 +85,21 @@ def test_a_flipped_bit_in_a_file_without_checksums_is_noticed(new_cluster, table
         (tables / "t/0.parquet").write_bytes(bytes(file))
         answer = outcome(new_cluster(tables).start(1, 1).client(), "SELECT sum(n) FROM t")
     assert answer == "CORRUPT_FILE"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-overwrite-that-keeps-its-time.md")
+def test_an_iceberg_file_that_is_overwritten_with_its_old_time_gives_the_old_answer_or_an_error(new_cluster, tmp_path):
+    with scene():
+        catalog, tables = folder_catalog(tmp_path)
+        table = catalog.create_table(f"{NAMESPACE}.t", pa.schema({"n": pa.int64()}))
+        file = Path(table.location().removeprefix("file://")) / "0.parquet"
+        pq.write_table(pa.table({"n": [1, 2, 9]}), file, compression="none")
+        table.add_files([f"file://{file}"])
+        cluster, before = new_cluster(tables).start(1, 0), file.stat()
+        cluster.client().submit("SELECT sum(n) FROM t", id="q")
+        pq.write_table(pa.table({"n": [1, 5, 9]}), file, compression="none")
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+        assert file.stat().st_size == before.st_size
+        cluster.add_worker()
+        answer = outcome(cluster.client(), "SELECT sum(n) FROM t", id="q")
+    assert answer in ([(12,)], "SNAPSHOT_GONE")

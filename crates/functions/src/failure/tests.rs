@@ -12,7 +12,7 @@ use datafusion::physical_expr::create_physical_expr;
 
 use super::*;
 use crate::cast::{cast, cast_array, try_cast};
-use crate::lambda::{true_on_failure, try_};
+use crate::lambda::{failure_of, true_on_failure, try_};
 use crate::ops::{self, Comparison};
 use crate::{Context, Type, Typed, Zone, call, registry, session};
 
@@ -114,6 +114,7 @@ fn operations(args: &[Typed], context: &Context) -> Vec<Result<Typed>> {
             ]);
             made.push(private("$select", &[&flag, a, a], a.ty.clone()));
         }
+        made.push(failure_of(a.expr.clone()).map(|expr| Typed::new(expr, Type::VARCHAR)));
         made.push(true_on_failure(flag.expr).map(|expr| Typed::new(expr, Type::Boolean)));
     } else if let [a, b] = args {
         let (a, b) = (|| a.clone(), || b.clone());
