@@ -283,6 +283,16 @@ WITH a(id) AS (VALUES 1, 3), v(k, s) AS (VALUES (1, '7'), (3, 'red'))
 SELECT id FROM a JOIN (VALUES 1) c(id) USING (id) WHERE (SELECT sum(CAST(s AS integer)) FROM v WHERE k = id) > 5;
 --> integer | [[1]]
 
+-- So too if what fails is never NULL.
+WITH a(id, g) AS (VALUES (1, 7)), v(k, g, s) AS (VALUES (1, 7, '1'), (1, 7, 'red'))
+SELECT (SELECT count(*) FROM v WHERE v.k = a.id AND v.g = a.g AND CAST(v.s AS integer) IS NULL) FROM a;
+--> fails INVALID_VALUE: red
+WITH a(id, g) AS (VALUES (1, 7)), v(k, g, s) AS (VALUES (1, 7, '1'), (1, 7, 'red'))
+SELECT (SELECT count(*) FROM v WHERE v.k = a.id AND v.g = a.g AND IF(CAST(v.s AS integer) > 5, true, false)) FROM a;
+--> fails INVALID_VALUE: red
+SELECT (SELECT sum(IF(10 / k > 5, 1, 0)) FROM (VALUES 0, 1, 2) b(k) WHERE k = 3 - id) FROM (VALUES 1, 2) a(id) ORDER BY id;
+--> bigint | [[0], [1]]
+
 -- A window fails for no partition of floats or maps that a condition drops. One that tells the zeros apart waits.
 SELECT x FROM (SELECT f, sum(6 / k) OVER (PARTITION BY f) x FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k)) WHERE f > 1;
 --> bigint | [[3]]

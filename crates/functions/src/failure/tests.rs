@@ -114,7 +114,7 @@ fn operations(args: &[Typed], context: &Context) -> Vec<Result<Typed>> {
             ]);
             made.push(private("$select", &[&flag, a, a], a.ty.clone()));
         }
-        made.push(failure_of(a.expr.clone()).map(|expr| Typed::new(expr, Type::VARCHAR)));
+        made.push(failure_of(a.clone()).map(|expr| Typed::new(expr, Type::VARCHAR)));
         made.push(true_on_failure(flag.expr).map(|expr| Typed::new(expr, Type::Boolean)));
     } else if let [a, b] = args {
         let (a, b) = (|| a.clone(), || b.clone());

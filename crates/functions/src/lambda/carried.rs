@@ -28,8 +28,9 @@ pub(super) fn register(registry: &mut Registry) {
 }
 
 /// NULL where the value does not fail.
-pub fn failure_of(value: Expr) -> Result<Expr> {
-    let closure = Lambda::bind(&[], |_| Ok(Typed::new(value.is_null(), Type::Boolean)))?;
+pub fn failure_of(value: Typed) -> Result<Expr> {
+    // The value itself is computed. A test of it, such as `IS NULL`, may be folded to a constant that never fails.
+    let closure = Lambda::bind(&[], |_| Ok(value))?;
     Ok(call_kernel(FAILURE_OF, vec![closure.into()], Type::VARCHAR, &Context::default())?.expr)
 }
 

@@ -15,9 +15,10 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Aggregate, Expr, Filter, LogicalPlan, when};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, Filter, LogicalPlan, when};
 use holdfast_functions::failure::is_risky;
 use holdfast_functions::lambda::failure_of;
+use holdfast_functions::{Type, Typed};
 
 use super::deferred::{fails_by_its_row, may_wait};
 use super::outer::Correlation;
@@ -86,7 +87,9 @@ fn of_filter(filter: &Filter, ids: &mut ColumnIds) -> Result<Carrying> {
     }
     let mut rows =
         Carrying { plan: build::filter(filter.input.as_ref().clone(), conjunction(conditions))?, failure: None };
-    waiting.into_iter().try_for_each(|condition| rows.add(failure_of(condition.clone())?, ids).map(drop))?;
+    for condition in waiting {
+        rows.add(failure_of(Typed::new(condition.clone(), Type::Boolean))?, ids)?;
+    }
     Ok(rows)
 }
 
@@ -97,7 +100,9 @@ impl Carrying {
         if !(is_fixed && is_risky(&value) && fails_by_its_row(&value)?) {
             return Ok(value);
         }
-        let failure = failure_of(value.clone())?;
+        let data_type = value.get_type(self.plan.schema())?;
+        let Some(ty) = Type::from_arrow(&data_type).filter(|it| it.to_arrow() == data_type) else { return Ok(value) };
+        let failure = failure_of(Typed::new(value.clone(), ty))?;
         let Some(filter) = filter else { return when(self.add(failure, ids)?.is_null(), value).end() };
         let failure = self.add(when(filter.clone(), failure).end()?, ids)?;
         when(failure.is_null().and(filter.clone()), value).end()
