@@ -18,6 +18,7 @@ from harness import wait_until
 from harness.known_issues import outcome
 from harness.services import emulators
 from harness.services.gateway import Answer
+from harness.system.files import matches
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from harness.workloads.shared_files import files_below, import_files, needed_files, on_disk
 from tests.faults.test_rest_commits import kill_owner_at, replace_owner
@@ -388,7 +389,7 @@ def test_lost_files_go_though_their_table_cannot_be_read(lake, iceberg_rest):
     lake.gateway.on("^POST .*add-snapshot", damage)
     query = lake.submit("INSERT INTO t VALUES 1")
     assert lake.ending(query) == "complete"
-    wait_until(lambda: not list(folder.rglob(lost)), "the lost file to go")
+    wait_until(lambda: not matches(folder, f"**/{lost}"), "the lost file to go")
     assert len(list(folder.rglob("*.parquet"))) == 1
     lake.other.drop_table((lake.schema, "t"))
 
@@ -562,7 +563,7 @@ def test_the_files_of_a_table_that_its_catalog_has_forgotten_go_though_the_coord
         files, folder = needed_files([lake.table()]), on_disk(lake.table().location())
         kill_owner_at(lake, "DROP TABLE t", r"^DELETE \S*/tables/", arrives=True)
         replace_owner(lake, lake.gateway.url, iceberg_rest.url)
-        wait_until(lambda: missing(files) == files - {imported} and not list(folder.rglob("_*")), "the files to go")
+        wait_until(lambda: missing(files) == files - {imported} and not matches(folder, "**/_*"), "the files to go")
 
 
 def test_checks_that_run_side_by_side_share_their_loads(tmp_path, iceberg_rest):
@@ -604,5 +605,5 @@ def test_lost_files_go_after_a_denial_that_outlasts_their_query(tmp_path, iceber
         wait_until(lambda: lake.client.request("GET", f"/v1/queries/{query}").status == 410, "the query to expire")
         assert list(folder.rglob(lost))
         is_over.set()
-        wait_until(lambda: not list(folder.rglob(lost)), "the lost file to go")
+        wait_until(lambda: not matches(folder, f"**/{lost}"), "the lost file to go")
         assert lake.contents() == {"t": [1]}

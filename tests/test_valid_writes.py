@@ -115,10 +115,10 @@ def test_a_schema_on_seaweedfs_is_dropped_while_a_query_reads_it(new_cluster, s3
     assert outcome(client, "DROP SCHEMA lake.s CASCADE") == [(0,)]
 
 
-def read_beside_a_cascade_on_seaweedfs(new_cluster, s3, until, **settings):
+def read_beside_a_cascade_on_seaweedfs(new_cluster, s3, until):
     """The reader has no worker until the drop's status passes the test. Returns how both have ended."""
     _, url, env = rest_catalog(s3)
-    cluster = new_cluster(None, env=s3.env | env, coordinator={"catalog": f"lake={url}", **settings}).start(1, 1)
+    cluster = new_cluster(None, env=s3.env | env, coordinator={"catalog": f"lake={url}"}).start(1, 1)
     client, [worker] = cluster.client(), cluster.workers
     client.query("CREATE SCHEMA lake.s")
     client.query("CREATE TABLE lake.s.t AS SELECT * FROM UNNEST(sequence(1, 9)) u(n)")
@@ -128,7 +128,7 @@ def read_beside_a_cascade_on_seaweedfs(new_cluster, s3, until, **settings):
     drop = client.submit("DROP SCHEMA lake.s CASCADE")["id"]
     wait_until(lambda: until(client.status(drop), time.monotonic() - began), "the reader's turn")
     cluster.add_worker()
-    return [client.wait_ended(query)["state"] for query in (reader, drop)]
+    return [(it.get("error") or {}).get("code", it["state"]) for it in map(client.wait_ended, (reader, drop))]
 
 
 def test_a_schema_on_seaweedfs_waits_for_a_reader_of_a_quarter_of_a_minute(new_cluster, s3):

@@ -10,6 +10,7 @@ from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from harness.workloads.shared_files import import_files, needed_files, on_disk
 from tests.faults.test_rest_commits import PUBLISH, kill_owner_at, replace_owner
 from tests.test_shared_files import EXPIRE, create, create_in_warehouse, deny, load, missing
+from tests.test_unreadable_tables import source_with_an_importer
 from tests.test_valid_writes import read_beside_a_cascade_on_seaweedfs
 
 
@@ -81,7 +82,8 @@ def test_an_inserts_lost_files_go_though_its_table_has_left_the_catalog(iceberg_
 def test_a_reader_outlasts_the_drop_of_its_schema_on_seaweedfs(new_cluster, s3):
     with scene():
         has_ended = lambda drop, _: drop["state"] == "complete"  # noqa: E731
-        reader, _ = read_beside_a_cascade_on_seaweedfs(new_cluster, s3, has_ended, stall_seconds=3)
+        reader, _ = read_beside_a_cascade_on_seaweedfs(new_cluster, s3, has_ended)
+        assert reader in ("complete", "SNAPSHOT_GONE")
     assert reader == "complete"
 
 
@@ -95,3 +97,15 @@ def test_a_table_whose_folder_has_been_deleted_can_be_dropped(iceberg_rest, tmp_
         status = Submission(lake.cluster.coordinators[0].url, f"DROP TABLE lake.{lake.schema}.t").wait()
         lake.other.drop_table((lake.schema, "t"))
     assert status == 201
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-empty-mount-point-of-tables.md")
+def test_an_importer_in_a_folder_of_tables_that_is_not_mounted_keeps_its_files(tmp_path, tables, iceberg_rest):
+    iceberg_rest.clear()
+    with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url, more_catalogs=[f"files={tables}"]) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        importer, imported, _ = source_with_an_importer(lake, location=f"file://{tables}/u")
+        lake.other.drop_table(importer.name())
+        (tables / "u").rename(tmp_path / "away")
+        lake.run(f"ALTER TABLE t {EXPIRE}")
+    assert not missing(imported)
