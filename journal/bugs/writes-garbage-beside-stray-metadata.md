@@ -11,5 +11,7 @@ rewritten its manifests to another folder, and still name the files. Nor may a `
 
 **Found by** the recorded check.
 
+The files of [a dropped table](writes-drop-forgets-its-files.md) stay too, if their deletion is cut short and the credentials were vended for that table. The test does not cover that.
+
 **Test.** `tests/known_issues/test_files.py::test_an_inserts_lost_files_go_though_its_table_has_left_the_catalog`. For what is fixed:
 `tests/faults/test_withdrawn_tables.py::test_a_purged_tables_lost_files_go_though_strays_are_beside_them` and `tests/test_shared_files.py::test_lost_files_go_though_their_table_cannot_be_read`
