@@ -3,7 +3,7 @@ Kind: promise. State: fixed.
 
 **Found by** the fixer of [a regression](sql-risky-item-costs-a-key.md).
 
-**Showed.** `(SELECT max(10 / k) FROM b WHERE k = 3 - a.id)` failed for a `k` of 0 that no `a` asks for. So could one on two outer columns, or whose outer rows come from a join.
+**Showed.** `(SELECT max(10 / k) FROM b WHERE k = 3 - a.id)` failed for a `k` of 0 that no `a` asks for. So could one on two outer columns, or whose outer rows come from a join. Trino fails on the first too.
 
 **Cause.** The correlated conditions are lifted into a join, and the subquery is grouped for all keys beneath it.
 

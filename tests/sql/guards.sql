@@ -264,13 +264,13 @@ SELECT id FROM a WHERE (SELECT count(*) FROM v WHERE v.k = a.id AND CAST(v.s AS 
 
 -- A scalar subquery fails only for a row that an outer row asks for, whatever its correlation.
 SELECT (SELECT max(10 / k) FROM (VALUES 0, 1, 2) b(k) WHERE k = 3 - id) FROM (VALUES 1, 2) a(id) ORDER BY id;
---> integer | [[5], [10]]
+--> extension integer | [[5], [10]]
 SELECT (SELECT max(10 / k) FROM (VALUES 0, 1, 2) b(k) WHERE k = 3 - id) FROM (VALUES 1, 3) a(id);
 --> fails DIVISION_BY_ZERO
 SELECT (SELECT 10 / k FROM (VALUES 0, 1, 2) b(k) WHERE k = 3 - id) FROM (VALUES 1, 2, 7) a(id) ORDER BY id;
---> integer | [[5], [10], [null]]
+--> extension integer | [[5], [10], [null]]
 SELECT IF(id < 3, (SELECT sum(10 / k) FROM (VALUES 0, 1, 2) b(k) WHERE k = 3 - id)) FROM (VALUES 1, 3) a(id) ORDER BY id;
---> bigint | [[5], [null]]
+--> extension bigint | [[5], [null]]
 SELECT (SELECT sum(10 / k) FILTER (WHERE k > 0) FROM (VALUES (0, 0), (2, 0)) b(k, g) WHERE g = 3 - id) FROM (VALUES 3) a(id);
 --> bigint | [[5]]
 WITH a(id, g) AS (VALUES (1, 1), (2, 1)), v(k, g, s) AS (VALUES (1, 1, '7'), (1, 1, '2'), (1, 2, 'red'), (3, 1, 'blue'))
@@ -291,7 +291,7 @@ WITH a(id, g) AS (VALUES (1, 7)), v(k, g, s) AS (VALUES (1, 7, '1'), (1, 7, 'red
 SELECT (SELECT count(*) FROM v WHERE v.k = a.id AND v.g = a.g AND IF(CAST(v.s AS integer) > 5, true, false)) FROM a;
 --> fails INVALID_VALUE: red
 SELECT (SELECT sum(IF(10 / k > 5, 1, 0)) FROM (VALUES 0, 1, 2) b(k) WHERE k = 3 - id) FROM (VALUES 1, 2) a(id) ORDER BY id;
---> bigint | [[0], [1]]
+--> extension bigint | [[0], [1]]
 
 -- A window fails for no partition of floats or maps that a condition drops. One that tells the zeros apart waits.
 SELECT x FROM (SELECT f, sum(6 / k) OVER (PARTITION BY f) x FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k)) WHERE f > 1;
