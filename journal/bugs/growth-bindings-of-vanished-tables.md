@@ -7,7 +7,7 @@ Kind: promise. State: open.
 
 **Cause.** A [binding](../bindings-of-rules.md) went only a week after Holdfast's own `DROP`.
 
-**Fix.** Those of a table that Holdfast has dropped, also by `CASCADE`, now go within five minutes once its names have other tables. Only a drop that was made counts: to go by its plan let an `EXPLAIN` lift a rule. All over 1 KiB are compressed.
+**Fix.** Those of a table that Holdfast has dropped, also by `CASCADE`, now go within five minutes once its names have other tables. Only a drop that was made counts: to go by its plan let an `EXPLAIN` lift a rule. One that is being bound just as it is dropped can lose its mark, and stays. All over 1 KiB are compressed.
 The rest stay: a table that has left its name may have been renamed, and to forget it would lift its rule. Proof would take loading every table of every catalog.
 
 **Workaround.** Replace the files within a folder, and not the folder.
