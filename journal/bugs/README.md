@@ -5,14 +5,12 @@ One that names no finder came up among the first fixes, from the outside checks'
 a test that is [expected to fail](../../tests/known_issues/README.md), or says why not. `make docs` writes this page from their first lines.
 
 ## Lost or damaged data
-- **Open:** [An old disk of etcd passes `holdfast check-disk` if `--store` is empty, or if the disk lacks only changes that the store has no number for](cluster-old-disk-passes-its-check.md)
+- **Open:** [An old disk of etcd passes `holdfast check-disk` if it lacks only the last second before every coordinator stopped](cluster-old-disk-passes-its-check.md)
 - **Open:** [A ledger that goes back in time together with its store, or by about a second, is not refused and forgets accepted queries](faults-rewind-without-a-witness.md)
 - **Open:** [With `allow-unsafe-ddl=true`, SeaweedFS's catalog can lose tables when a rename or a schema's drop is raced or late](writes-15-seaweedfs-renames-race.md)
-- **Open:** [A clone of a cluster that was started without `holdfast adopt` can delete the files of a table that the original creates](writes-commit-outlasts-its-lease.md)
+- **Open:** [A table in a folder of tables loses its imported files if that folder's disk is not mounted on the coordinator](writes-empty-mount-point-of-tables.md)
 - **Open:** [A table that imports or registers files just as they are being deleted is left without them](writes-import-races-a-deletion.md)
-- **Open:** [Through REST, a tag that another engine makes during an expiry's commit loses its files if a second expiry runs at that moment](writes-restored-tag-lacks-its-files.md)
 - **Open:** [A new ledger confirms writes to a warehouse that has gone back to an older backup](writes-restored-warehouse-forks.md)
-- **Open:** [A table in a folder of tables loses its imported files if it was moved there, or is damaged or denied](writes-unreadable-importer-in-a-folder.md)
 - [While a coordinator of 0.2 was left, the new fleet's statements got no row in the history](archive-upgrade-loses-history.md)
 - [The Python client could fail over to a copy of its cluster that was made since it last asked, and write there](clients-python-fails-over-to-a-copy.md)
 - [The Python client failed over to an earlier copy of its cluster, and wrote there](clients-python-fails-over-to-an-earlier-copy.md)
@@ -64,7 +62,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A coordinator with another warehouse under the same name failed a committed `INSERT`, and its files were deleted](writes-another-warehouse-of-one-name.md)
 - [A warehouse that was backed up while a table was written restored to a table that could not be read](writes-backup-of-a-busy-warehouse.md)
 - [A clone that was never declared to `holdfast adopt`, and alone was refused a commit that both share, could delete that commit's files](writes-clone-of-a-prepared-write.md)
+- [A comment on a view's column erased another engine's replacement that it raced](writes-comment-erases-a-replacement.md)
 - [A commit deleted its own manifest list if the catalog spelt its path otherwise](writes-commit-deletes-its-respelt-list.md)
+- [A clone of a cluster that was started without `holdfast adopt` can delete the files of a table that the original creates](writes-commit-outlasts-its-lease.md)
 - [Through REST, a coordinator that lacked a table's mount committed to its own disk, and left the table unreadable](writes-coordinator-without-the-mount.md)
 - [A copy of a ledger that runs beside its original could still delete the files of a write that both were committing](writes-copy-of-a-committing-write.md)
 - [A restored copy deleted a live file of a complete `INSERT`, because another engine's totals were too low](writes-copy-trusts-low-totals.md)
@@ -96,6 +96,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`CREATE OR REPLACE` could leave a warehouse's table that Trino could not read, or a shared one that it could not write](writes-replaced-beyond-other-engines.md)
 - [`CREATE OR REPLACE TABLE t AS SELECT ... FROM t` drops the rows that others insert meanwhile](writes-replacement-loses-rows.md)
 - [A ledger that was restored or copied with its store deleted and overwrote a table's committed files](writes-restored-ledger-deletes-files.md)
+- [Through REST, a tag that another engine makes during an expiry's commit loses its files if a second expiry runs at that moment](writes-restored-tag-lacks-its-files.md)
 - [With SeaweedFS's catalog a late `DROP SCHEMA` destroyed the tables of the next schema of its name](writes-seaweedfs-late-drop-of-a-schema.md)
 - [With SeaweedFS's catalog a coordinator that died during a `CREATE` could leave a table without its files](writes-seaweedfs-rename-cut-in-half.md)
 - [With SeaweedFS's catalog two statements at once could lose a table or its files](writes-seaweedfs-statements-race.md)
@@ -110,6 +111,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A copy of a ledger that ran beside its original deleted the files that the original was committing](writes-two-live-histories.md)
 - [A clone with its original's paths, or one that was adopted as a move, deleted files that the original was committing](writes-undeclared-clone-deletes-files.md)
 - [Through REST a commit whose state was unknown counted as refused if its status was 400, and left its table unreadable](writes-unknown-state-as-a-refusal.md)
+- [A table in a folder of tables loses its imported files if it was moved there, or is damaged or denied](writes-unreadable-importer-in-a-folder.md)
 - [Through REST a table whose metadata the server could not read was taken for absent, and a new one was deleted](writes-unreadable-is-taken-for-absent.md)
 - [A write to a warehouse on a disk could be reported complete before its record would survive a power cut](writes-unsynced-record.md)
 - [Expiry and the removal of orphans deleted files that another table had](writes-upkeep-deletes-shared-files.md)
@@ -123,13 +125,14 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [After a restart of every coordinator, cancelling a write gives `COMMIT_UNKNOWN` if its table is gone](writes-cancel-after-a-restart.md)
 - **Open:** [A clone of a cluster that was started without `holdfast adopt` can call a write cancelled or failed that the original makes](writes-clone-gives-another-outcome.md)
 - **Open:** [On a REST catalog, a `RENAME` or `DROP SCHEMA` that races another engine can be `complete` though it did not make its change](writes-complete-for-anothers-change.md)
-- **Open:** [After a restore, a `DROP` that the backup lacks is made again if it is sent again, on whichever table has the name by then](writes-forgotten-drop-is-made-again.md)
-- **Open:** [A late comment on a view's column brings back an older definition for other engines, if one of them has replaced the view twice meanwhile](writes-late-comment-for-other-engines.md)
+- **Open:** [After a restore, a `DROP` through REST that the backup lacks is made again if it is sent again, on whichever table has the name by then](writes-forgotten-drop-is-made-again.md)
+- **Open:** [A late comment on a view's column brings back an older definition for other engines, if one of them replaces the view twice before it can be stopped](writes-late-comment-for-other-engines.md)
 - **Open:** [Through REST, a late request of a `CREATE TABLE` brings a dropped schema back until the next sweep](writes-late-create-revives-a-schema.md)
 - **Open:** [A write ends with `COMMIT_UNKNOWN` if its catalog cannot tell what became of it](writes-outcome-cannot-be-told.md)
 - **Open:** [On a REST catalog, a `RENAME` that a gateway repeats can be reported as failed, if another engine at once undoes it and takes the new name](writes-refusal-of-a-second-copy.md)
 - **Open:** [On a REST catalog, an `INSERT` that was denied can still take effect if the right is granted and a gateway then resends its commit](writes-refused-commit-is-replayed.md)
-- **Open:** [On a REST catalog, restoring etcd and the store from a backup without `holdfast adopt` can run a statement a second time](writes-undone-before-a-restore.md)
+- **Open:** [On a REST catalog, restoring etcd and the store from a backup without `holdfast adopt` can run a statement without rows a second time](writes-undone-before-a-restore.md)
+- [The console made a write twice after a gateway's error in JSON](clients-gateway-error-passes-for-a-refusal.md)
 - [Trino's clients timed out while a statement was planned, and its write was made afterwards](clients-slow-planning-outlasts-trinos-clients.md)
 - [A repeated write whose body stalled got a final 400, and then took effect](clients-stalled-repeat-gets-400.md)
 - [After a restore, a write by Trino's protocol that had been made was audited as cancelled, or made again](cluster-restore-calls-a-write-cancelled.md)
@@ -148,16 +151,22 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [After a ledger and its store were restored together, a write that was committed since could be cancelled, though its rows stayed](writes-cancelled-in-a-restored-ledger.md)
 - [Ctrl-C with `--detach` left a write to take effect unnamed, and between two statements it was ignored](writes-ctrl-c-is-lost.md)
 - [Through REST a 403 for a view was taken for its absence, so `DROP VIEW IF EXISTS` was complete and dropped nothing](writes-denied-view-counts-as-gone.md)
+- [After `--tombstone-days` was raised, a new write under a freed id was `complete` and wrote nothing](writes-freed-id-passes-for-a-repeat.md)
 - [A write through Trino's protocol took effect after it was cancelled or had failed, if the store applied one PUT late](writes-late-put-undoes-a-withdrawal.md)
 - [Through REST `DROP TABLE IF EXISTS "a%20b"` was `complete`, and left another engine's table of that name](writes-odd-name-passes-for-absent.md)
+- [An `INSERT` that a gateway had repeated was told as failed, if its table was then dropped and had left an older metadata file](writes-older-metadata-passes-for-the-last.md)
 - [Through REST an `INSERT` is made twice if another engine erases every trace of it before Holdfast has looked again](writes-receipt-is-erased.md)
 - [The shell and Python reported a write as refused, and a frozen coordinator then made it](writes-refused-while-on-its-way.md)
 - [A `RENAME` that was made said `TABLE_NOT_FOUND`, and moved the next table of its new name](writes-rename-moves-a-successor.md)
+- [After a restore, a write that had been made was refused when it was sent again, if its source had been dropped](writes-repeat-cannot-be-bound.md)
 - [After a ledger and its store are restored together, a write that was committed since can be cancelled while its catalog is down](writes-restored-while-its-catalog-is-down.md)
 - [After a restore, a committed `INSERT` said that nothing was written if its renamed table answered 503](writes-restored-write-and-503.md)
 - [A commit that is taken over by a coordinator with another REST catalog under the same name is made there, if that has the same table](writes-same-table-in-another-catalog.md)
 - [On Google Cloud Storage each commit waited 3 s, and then went ahead without its sequence number](writes-sequence-number-is-throttled.md)
 - [After a restart, a write whose catalog was slow ended with `COMMIT_UNKNOWN`, though it had sent nothing](writes-slow-catalog-after-a-restart.md)
+- [Through REST, a write that was throttled until it failed did not stop its requests](writes-throttled-write-has-no-fence.md)
+- [A write's ticket took a disk that was not mounted for a restore, and hid one from an expiry](writes-ticket-and-a-missing-disk.md)
+- [A cancel said that it was too late, and the next one cancelled the write](writes-too-late-and-then-cancelled.md)
 - [Through REST two racing `DROP SCHEMA`s were both `complete`](writes-two-drops-of-a-schema.md)
 - [After an edit of the users file, a user's own running `INSERT` was unknown to them, and took effect](writes-users-file-hides-own-write.md)
 - [Through REST no query found a view whose namespace or name had a capital](writes-views-and-capitals.md)
@@ -167,7 +176,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [A Parquet file with wrong statistics, or with a damaged value and no checksums, gives a wrong answer and no error](tables-damage-that-looks-sound.md)
 - **Open:** [An Iceberg table that is read by location can show the rows of a commit that failed](tables-failed-commit-by-location.md)
 - **Open:** [A partitioned or external Hive table in a bucket gives a part of its rows while another engine moves its folder](tables-hive-table-that-is-being-moved.md)
-- **Open:** [An Iceberg file that is overwritten with one of the same size is read as if it were unchanged](tables-overwrite-that-fits-the-manifest.md)
+- **Open:** [An Iceberg file that is overwritten at its size is read as if it were unchanged, unless its time of writing shows that](tables-overwrite-that-keeps-its-time.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [The language of a Trino client was ignored: names of months and separators in numbers were always American](clients-language-is-ignored.md)
 - [A submission with `timezone` for `time_zone` ran in UTC](clients-misspelt-field-is-ignored.md)
@@ -222,6 +231,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`(?i)(a)\1` did not match `aA`](sql-case-of-back-references.md)
 - [`CAST(json_parse(text) AS ...)` lost the digits of decimals](sql-cast-of-parsed-json.md)
 - [`checksum` was not Trino's for a boolean or a long decimal in a row, a `uuid` or an `ipaddress`](sql-checksum-of-rows.md)
+- [A correlated aggregate counted a row on which its condition failed, if that condition is never NULL](sql-failed-condition-counted-as-passed.md)
 - [A group of only -0.0 showed 0.0, and an aggregate's `DISTINCT` compared converted arguments](sql-group-shows-its-key.md)
 - [A `JOIN` whose `ON` was forgotten gave every pair of rows](sql-join-without-a-condition.md)
 - [A page of JSON wrote a summer after 2099 with winter's offset](sql-json-offset-after-2099.md)
@@ -261,6 +271,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Timestamps beyond 2⁶¹ milliseconds all read as one time](tables-far-off-milliseconds.md)
 - [A partition's folder cut the time in its file, and two texts became one timestamp](tables-folder-names-change-times.md)
 - [A table's folder that was swapped by a rename gave a mix of both versions, or a part of one](tables-folder-swapped-while-listed.md)
+- [A Hive table lacked the rows of files whose names end like a note's](tables-hive-files-named-like-notes.md)
 - [A partitioned Hive table whose folder was swapped behind the metastore's back gave a part of its rows](tables-hive-folder-swapped.md)
 - [Hive's summer timestamps after 2099 were an hour off](tables-hive-summer-after-2099.md)
 - [A Hive table that was swapped by `RENAME` as a query was planned gave no rows, or a part of them](tables-hive-table-renamed-while-planned.md)
@@ -272,6 +283,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A condition on a time lost the rows of an imported file whose nanoseconds all lie within 107 days of 1970](tables-imported-nanoseconds-of-1970.md)
 - [A REST catalog's refusal of a later page ended its listing](tables-later-page-of-a-rest-listing.md)
 - [After Trino's `migrate` or `add_files`, a column whose name in the files has a capital was NULL](tables-migrated-names-with-capitals.md)
+- [An Iceberg file that is overwritten with one of the same size is read as if it were unchanged](tables-overwrite-that-fits-the-manifest.md)
 - [In a plain folder, the partition `zip=007` is read as the number 7](tables-partition-loses-its-zeros.md)
 - [A partition that was set aside as `_day=..` or staged as `_tmp_day=..` was read too](tables-partition-that-is-set-aside.md)
 - [The partition folders `zip=00501` and `zip=501` were one value, and `k=1e-7` was text](tables-partition-values.md)
@@ -298,10 +310,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Spark's changelog showed no deletes for a `TRUNCATE` in format version 1](writes-truncate-of-version-1.md)
 
 ## Security
+- **Open:** [A hidden column of a folder shows under its new name if files with both names are there at once](security-column-is-renamed-file-by-file.md)
 - **Open:** [A query's duration and paging can reveal the range of values in rows that a view or a row filter hides](security-pruning-shows-in-metrics.md)
+- **Open:** [Renaming a server's restricted table opens a folder of another catalog that has its files](security-rename-opens-a-second-name.md)
 - **Open:** [A rule does not reach another table of the same catalog server that has some of the same files](security-shared-files-in-one-server.md)
+- **Open:** [After a rebuild that renames about a hundred columns or more at once, a rule that is written later may not follow one of them](security-thinned-name-is-forgotten.md)
 - **Open:** [An edit of the access or users file is not applied if only its modification time is set just afterwards](security-touched-file-seems-open.md)
-- **Open:** [A table that no rule names becomes readable when it is renamed into an allowed schema](security-unlisted-table-is-published-by-a-rename.md)
+- **Open:** [A table that no rule allows becomes readable when it is renamed to a name that a rule's `table` allows](security-unlisted-table-is-published-by-a-rename.md)
 - [The next user of a console's tab saw the last one's statement](console-draft-outlives-sign-out.md)
 - [Each write without rows keeps a key in etcd for a day, outside its user's share, so one user can fill etcd](growth-verdicts-fill-etcd.md)
 - [A web page could be the admin of a cluster without users](known-10-dns-rebinding.md)
@@ -316,6 +331,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A pattern with a sigma before its star hid nothing](security-25-final-sigma.md)
 - [A user could keep a query out of `GET /v1/audit` by decoys under its id](security-audit-route-drops-lines.md)
 - [A page of Arrow had the booleans of rows beyond a view's `LIMIT`](security-bits-beyond-a-limit.md)
+- [A statement that met a rename was checked against one table and acted on another](security-check-and-act-meet-different-tables.md)
 - [`CONSTRAINT_VIOLATION` named a hidden column](security-constraint-names-hidden-column.md)
 - [A denied table could be read by its folder once it was dropped](security-dropped-table-is-open.md)
 - [A renamed hidden column shows once its table gets an earlier name back](security-earlier-name-has-a-stale-lineage.md)
@@ -342,9 +358,11 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A `NATURAL JOIN` named a hidden column in its error](security-natural-join-names-a-hidden-column.md)
 - [During an upgrade, an old coordinator showed a barrier's errors](security-old-coordinator-shows-errors.md)
 - [`"$path"` showed the values of a hidden partition column once that was dropped](security-path-shows-a-dropped-column.md)
+- [A renamed model lost its hidden column at dbt's next build](security-rebuild-forgets-an-inherited-rule.md)
 - [A hidden column shows after a rebuild that renames all columns and adds one](security-rebuild-with-all-new-names.md)
 - [A statement whose body was too large or malformed had no line in the audit log](security-refused-body-without-audit-line.md)
 - [A schema's rule does not follow a table that another engine has made anew and then renamed](security-remade-table-is-not-surveyed.md)
+- [A move between two schemas that one denying pattern fits published a table](security-rename-within-a-pattern-of-schemas.md)
 - [A renamed table leaves the rule for its former name when its catalog is renamed](security-renamed-catalog-sheds-former-names.md)
 - [Renaming a hidden or read-only column made it readable or writable](security-renamed-column-is-not-hidden.md)
 - [Renaming a table lifted its mask, its filter or its denial](security-renamed-table-sheds-its-rule.md)
@@ -366,7 +384,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`current_groups()` was always empty, and `current_schema` within a view was the view's](sql-current-groups-is-empty.md)
 
 ## A node ends
-- **Open:** [A query that gets its coordinator killed before that can report a shortage of memory does the same to each coordinator that takes it over](security-query-has-its-owners-killed.md)
+- **Open:** [A query that has each owner killed only after 3 s, after a task has finished, or before the claim is written can still end them all](security-query-kills-its-owners-late.md)
 - **Open:** [One user can run a coordinator out of memory by requesting pages of over a thousand queries at once, each with megabytes of SQL](security-waiting-requests-hold-logs.md)
 - [In an upgrade, the archive began while a coordinator of 0.2 was alive](archive-begins-beside-an-old-coordinator.md)
 - [A copy that was given its original's store condemned the original](cluster-copy-condemns-its-original.md)
@@ -392,6 +410,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A query whose coordinators ran out of memory was taken over without end](security-owners-run-out-of-memory-in-turn.md)
 - [A query that made its owner abort, or overflow a stack, ended every coordinator that took it over](security-query-aborts-its-owners.md)
 - [A query that makes the scheduler panic ends every coordinator that takes it over](security-query-crashes-its-owners.md)
+- [A query that gets its coordinator killed before that can report a shortage of memory does the same to each coordinator that takes it over](security-query-has-its-owners-killed.md)
 - [1 KB of `EXPLAIN` by Trino's protocol ended a coordinator](security-session-parse-has-no-budget.md)
 - [Unread statuses and profiles, and tiny pages with a large JSON form, filled a coordinator's memory](security-unread-answers.md)
 - [The notes of 28 wide tables ended every coordinator at its first sweep](security-wide-notes-end-every-coordinator.md)
@@ -405,14 +424,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [The memory that commits share was counted in pages, whatever their size](writes-commits-are-counted-in-pages.md)
 
 ## A query or a node is stuck
-- **Open:** [After a power cut, a lagging member of etcd cannot start if another has passed `holdfast check-disk` and never came up](cluster-stale-member-keeps-its-slot.md)
-- **Open:** [A query cannot finish if restoring a stage's inputs takes the store, or the links, much longer than a worker lasts](faults-last-readers-outlast-their-workers.md)
 - **Open:** [Under heavy overload a coordinator accepts more queries than it can finish before their clients give up](promises-overload-is-refused-late.md)
 - **Open:** [While one user attacks a cluster, another's statements and reads of the audit log can take over half a minute](security-siege-slows-other-users.md)
 - **Open:** [An outer join or `EXISTS` on either of two keys tries every pair of rows, and can run to the time limit](sql-outer-join-on-either-key.md)
 - [Failed writes by Trino's protocol locked their user out for an hour](clients-failed-writes-lock-their-user-out.md)
 - [A Python cursor that was used again waited behind its own unread results](clients-reused-cursor-waits-behind-itself.md)
 - [An etcd at its quota was never compacted, so the documented cure failed](cluster-full-etcd-is-not-compacted.md)
+- [After a power cut, a lagging member of etcd cannot start if another has passed `holdfast check-disk` and never came up](cluster-stale-member-keeps-its-slot.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
 - [A range join whose held side did not fit tried every pair of rows](exec-band-join-becomes-a-nested-loop.md)
@@ -431,7 +449,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A query whose large record the store refuses to give never ends, and cannot be cancelled](faults-16-unreadable-record.md)
 - [A stage of few tasks never finished reading a scan that had outlived its workers](faults-few-readers-ask-for-every-output.md)
 - [Going back to an earlier release stalled a paused result](faults-going-back-stalls-a-result.md)
+- [A long query stood still for ever once one of two workers had a hung disk](faults-hung-attempts-fill-the-window.md)
 - [A worker whose inventory was over 256 MiB could not link to the owner of its outputs](faults-inventory-too-large-for-link.md)
+- [A query cannot finish if restoring a stage's inputs takes the store, or the links, much longer than a worker lasts](faults-last-readers-outlast-their-workers.md)
 - [Under steady losses a finished stage was never read, and its query rebuilt for ever](faults-readers-are-never-let-go.md)
 - [Under heavy churn, a query's last readers stood still although the store and the links could have served them](faults-readers-starve-beside-restores.md)
 - [A shuffle of thousands of saved outputs can swamp a small store, and stand still while part of that store is down](faults-readers-swamp-the-store.md)
@@ -439,6 +459,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A query gave up thousands of intact saved outputs, made them again, and never ended](faults-saved-outputs-are-rebuilt-for-ever.md)
 - [A result never ended for a reader that asked seldom, on a worker that was short of memory](faults-seldom-reader.md)
 - [One answer of S3 that stopped after its headers held up a table's writes for ever](faults-stalled-answer-to-a-write.md)
+- [A successor waited for ever for an attempt on a worker that it had set aside](faults-successor-trusts-a-hung-attempt.md)
 - [A statement that should have ended after 30 s ran for 411, because each of its owners began to wait afresh](faults-waits-begin-afresh-with-each-owner.md)
 - [The longer a table's queue of changes, the more each of them had to read](growth-a-queue-of-changes-slows-itself.md)
 - [Commits to one table held up those to one table in 32](growth-crowded-table-holds-up-others.md)
@@ -462,10 +483,12 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [One user's statements take all places for planning](security-13-one-user-fills-planning.md)
 - [A statement with 60,000 sort keys is planned for minutes, past the limit of 30 s](security-22-lowering-has-no-deadline.md)
 - [A manifest list of 300 KB kept a coordinator's core for many minutes](security-avro-values-of-no-size.md)
+- [Under a rule on columns, a wide table that was rebuilt with new names could never be read or dropped again](security-binding-outgrows-the-ledger.md)
 - [One user's requests for a Trino query's last document stopped a coordinator for everybody](security-last-document-is-unbounded.md)
 - [A `LIKE` on a huge, repeated text holds a worker's memory long after it was cancelled](security-loops-of-libraries.md)
 - [JSON paths, a cast from JSON, and the planning of 36,000 `OR`s could not be stopped](security-more-loops-cannot-be-stopped.md)
 - [One user's requests for the profile of a long statement stopped a coordinator for everybody](security-profile-is-made-in-place.md)
+- [Under any restricting rule, an admin could not drop a table whose bucket was gone](security-rules-keep-an-admin-from-dropping.md)
 - [330 bytes of `SELECT *, *` kept a planning thread for many minutes](security-stars-double-columns.md)
 - [About 8,000 idle, unauthenticated connections to a node keep everybody else from connecting](security-strangers-fill-the-backlog.md)
 - [`trim` of a long text by many characters could not be stopped](security-trim-cannot-be-stopped.md)
@@ -481,36 +504,32 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A write with a request that is unaccounted for waits without end while its catalog takes no change](writes-wait-without-end.md)
 
 ## Other promises
-- **Open:** [A query of `system.runtime.history` that is live while the store is moved fails](cluster-move-fails-a-query-of-the-history.md)
-- **Open:** [More than eight `count(DISTINCT)` in one grouping can run out of memory if the planner underestimates their values](exec-many-underestimated-distinct-counts.md)
-- **Open:** [A task that crashes can be tried more than three times if its query's coordinator is lost meanwhile](faults-crash-that-nobody-hears-of.md)
-- **Open:** [A query fails with `PERMISSION_DENIED`, instead of waiting, if the only workers with access to its table are briefly unhealthy](faults-denial-while-the-only-writer-is-sick.md)
-- **Open:** [Workers whose endpoint has other versions of a table's files fail a query with `SNAPSHOT_GONE` while the sound worker is away](faults-misled-workers-fail-a-query.md)
-- **Open:** [A task can be run again though its output still exists, mostly under heavy drains, which costs time](faults-rare-needless-reruns.md)
-- **Open:** [After a loss, a few readers now and then send the store twice the requests that restoring its outputs takes](faults-readers-overtake-restores.md)
+- **Open:** [`EXPLAIN (TYPE VALIDATE)` passes a few statements that are then refused](clients-validate-passes-some-refusals.md)
+- **Open:** [A task that crashes its worker while there is neither an owner nor a store can take more than three workers](faults-crash-that-nobody-hears-of.md)
 - **Open:** [Concurrent queries do not share their scans of row groups of only a few thousand rows, which costs time](faults-small-row-groups-not-shared.md)
-- **Open:** [After thousands of writes, a new collector on a slow store is late to remove a lost file](growth-first-sweep-is-slow.md)
-- **Open:** [An owner whose catalog hangs, or that has lost the store, passes its commit on only after 20 to 45 s](promises-hanging-commit-is-passed-on-late.md)
-- **Open:** [A flood's refusal is 503 in place of 429 if it has waited 10 s for the ledger, or behind 4,096 others](promises-long-flood-gets-503.md)
-- **Open:** [A query's scanned bytes and CPU time can be undercounted if it loses its coordinator and its workers at once](promises-takeover-misses-recent-usage.md)
-- **Open:** [A user can exceed `queries_at_once` if a running query has had no coordinator for 10 s](promises-unclaimed-query-is-not-counted.md)
+- **Open:** [The ledger keeps a binding for each restricted table that another engine has dropped, or each overwrite of its folder](growth-bindings-of-vanished-tables.md)
+- **Open:** [Readers that have waited for an input can together hold more than their query's limit on memory](promises-blocked-readers-pass-the-memory-limit.md)
+- **Open:** [A flood's refusal is 503 in place of 429 if one user has more than 64 MiB of requests waiting for 10 s](promises-long-flood-gets-503.md)
+- **Open:** [Queries that come to several coordinators within a second can exceed `queries_at_once`](promises-queries-that-start-together.md)
+- **Open:** [Without a limit on scans or CPU, a query's status can lack a stage that was read early](promises-status-misses-a-stage-read-early.md)
+- **Open:** [A user can exceed `queries_at_once` if a running query has had no coordinator for 40 s, or all have been restarted](promises-unclaimed-query-is-not-counted.md)
+- **Open:** [`tasks_rerun` can be too low if a query loses its owner and its workers at once](promises-unrecorded-launches.md)
 - **Open:** [A rebuild that adds a column just before a filtered one of its type locks filtered readers out, even if the next takes it back](security-false-alarms-of-rebuilds.md)
-- **Open:** [The audit lines of retryable refusals, and of statements such as `USE`, can be lost with their coordinator](security-line-of-a-use-is-lost.md)
-- **Open:** [`SHOW TABLES` can list a table that the user may not read, if the rule denies it by a former name or in another catalog](security-listed-though-denied-by-a-link.md)
+- **Open:** [The audit line of a retryable refusal can be lost with its coordinator](security-line-of-a-use-is-lost.md)
+- **Open:** [`SHOW TABLES` can list a server's table that the user may not read, if the rule denies its files in another catalog](security-listed-though-denied-by-a-link.md)
 - **Open:** [Session properties that limit scanned bytes and CPU time are ignored for a query on another user's view](security-session-limits-beneath-a-view.md)
-- **Open:** [A correlated subquery's select list, or a condition beneath its aggregate, can raise an error for a row that matches no outer row](sql-correlation-does-not-guard-every-item.md)
+- **Open:** [The select list of a correlated `IN` or `LATERAL` subquery can raise an error for a row that matches no outer row](sql-correlation-does-not-guard-every-item.md)
 - **Open:** [A valid Iceberg table fails with `CORRUPT_FILE` if Spark left its file totals too high, PyIceberg appended, and Spark's snapshots expired](tables-high-totals-after-expiry.md)
 - **Open:** [A grouping or join by the key that orders many small files runs in very few tasks, which costs time](tables-key-ranges-of-small-files.md)
-- **Open:** [A version 1 table is called corrupt if any snapshot names its manifests without a list](tables-snapshot-without-a-manifest-list.md)
 - **Open:** [Grouping by a sound part of a text is refused if another part of it is not UTF-8](tables-sound-part-of-a-text-is-refused.md)
-- **Open:** [A catalog that is down or denies a table fails the expiries of other catalogs, and slows their `DROP`s](writes-down-catalog-stops-upkeep.md)
-- **Open:** [An expiry is complete, and its data files stay, if the coordinator lacks the disk of the table's `write.data.path`](writes-expiry-without-the-disk-of-the-data.md)
+- **Open:** [A server catalog that is down or denies a table fails the expiries of other catalogs](writes-down-catalog-stops-upkeep.md)
 - **Open:** [A write's unused files are not deleted if their table was dropped from a REST catalog and left metadata files behind](writes-garbage-beside-stray-metadata.md)
-- **Open:** [Through REST, a `DROP SCHEMA ... CASCADE` within ten minutes of a `COMMIT_UNKNOWN` in that schema can stop half way](writes-held-back-cascade-is-half-made.md)
-- **Open:** [A coordinator that is paused for over a minute while it plans can accept a query whose files an expiry has deleted](writes-long-pause-loses-a-snapshot.md)
+- **Open:** [Through REST, a `RENAME` that ends with `COMMIT_UNKNOWN` can keep dbt from building its model for ten minutes](writes-lost-rename-holds-back-its-source.md)
 - **Open:** [`optimize` fails with `COMMIT_CONFLICT` if a `MERGE`, `UPDATE` or `DELETE` changes one of its files meanwhile](writes-optimize-beside-merge.md)
 - **Open:** [On a REST catalog, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)
-- **Open:** [A write that is taken over as it commits, and then fails, leaves its files and its table's private name for an hour or two](writes-private-name-awaits-a-lease.md)
+- **Open:** [A write that is taken over as it commits, and then fails, leaves its files for an hour or two, and after a denial its table's private name too](writes-private-name-awaits-a-lease.md)
+- **Open:** [In SeaweedFS's catalog, `DROP SCHEMA ... CASCADE` fails a query that is still reading one of its tables after 45 s](writes-seaweedfs-cascade-and-a-reader.md)
+- **Open:** [A REST table that its server cannot load, as after its folder was deleted, cannot be dropped](writes-unloadable-table-cannot-be-dropped.md)
 - **Open:** [Trino cannot read a view that Holdfast created with a `char(n)`, a time with over six digits, or syntax that Trino lacks](writes-views-that-trino-cannot-read.md)
 - [After a restore, queries whose archived results were missing told the operator to run `holdfast adopt` again](archive-adopt-is-advised-in-vain.md)
 - [A script stopped at a byte order mark that only comments or a semicolon followed](clients-byte-order-mark-is-a-statement.md)
@@ -527,6 +546,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`EXPLAIN (TYPE VALIDATE)` refuses some statements that run, and passes some that are refused](clients-validate-disagrees-with-running.md)
 - [A coordinator whose port refused connections during a short pause was taken to have exited](cluster-closed-port-passes-for-an-exit.md)
 - [A coordinator whose first reading of the ledger's clock came late dated its queries up to 5 s early](cluster-late-clock-dates-early.md)
+- [A query of `system.runtime.history` that is live while the store is moved fails](cluster-move-fails-a-query-of-the-history.md)
 - [The status of a write that ended before it was planned said `writes: false`](cluster-unplanned-write-passes-for-a-read.md)
 - [A login by browser that failed showed raw JSON, with no way back](console-failed-login-shows-json.md)
 - [The chart dropped `reuse: off`](deploy-chart-drops-reuse-off.md)
@@ -538,6 +558,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`HAVING sum(n) <> 0` did not guard a division by `sum(n)`](exec-12-select-list-is-computed-before-its-filter.md)
 - [A `FULL JOIN` whose keys are mostly NULL runs out of memory](exec-full-join-of-null-keys.md)
 - [A file of many long texts that compress well gives `MEMORY_LIMIT_EXCEEDED`, even for `LIMIT 1`](exec-long-texts-cannot-be-read-back.md)
+- [More than eight `count(DISTINCT)` in one grouping can run out of memory if the planner underestimates their values](exec-many-underestimated-distinct-counts.md)
 - [A spill file that could not be created gave `INTERNAL`](exec-no-spill-file-is-internal.md)
 - [Two `count(DISTINCT) OVER ()` in one query failed for memory](exec-two-distinct-windows-do-not-spill.md)
 - [Two `count(DISTINCT)` in one grouping failed for memory if the planner expected few values](exec-underestimated-distinct-counts.md)
@@ -553,6 +574,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A crash was not counted if its query had no owner at that moment](faults-crash-without-owner.md)
 - [A query that others had crowded out of memory could fail with the final `MEMORY_LIMIT_EXCEEDED`](faults-crowded-out-is-final.md)
 - [Very rarely, a query gets nothing for minutes from an owner that has lost the store](faults-cut-off-owner-keeps-a-waiting-query.md)
+- [A query fails with `PERMISSION_DENIED`, instead of waiting, if the only workers with access to its table are briefly unhealthy](faults-denial-while-the-only-writer-is-sick.md)
 - [A store that was slow for everybody had sound workers set aside](faults-erratic-store-sets-workers-aside.md)
 - [A worker that returns after being declared dead can hold unneeded task outputs for a while, which wastes space](faults-expulsion-is-told-only-once.md)
 - [In a fleet of more than 32, a query could fail for good if most workers could not read its tables](faults-few-sound-in-large-fleet.md)
@@ -564,18 +586,23 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [An idle worker's heartbeat could come so late that it counted as a laggard](faults-idle-worker-beats-late.md)
 - [A query whose file was overwritten failed with a sick worker's `PERMISSION_DENIED`](faults-last-witness-names-the-error.md)
 - [The loss of one worker failed a query for good with `MEMORY_LIMIT_EXCEEDED`, though each of its tasks fitted](faults-loss-fails-a-query-for-memory.md)
+- [Workers whose endpoint has other versions of a table's files fail a query with `SNAPSHOT_GONE` while the sound worker is away](faults-misled-workers-fail-a-query.md)
 - [Without an IMDSv2 token, a worker heard no notice from AWS](faults-no-notice-without-a-token.md)
 - [When a pool dried up, one worker of another pool got every rebuild while the fleet waited](faults-one-safe-worker-gets-every-rebuild.md)
 - [One request that timed out cost a saved output, if its reader had many others to fetch](faults-one-timeout-costs-a-saved-output.md)
 - [A query on an overwritten object took a minute to fail while nodes kept being lost](faults-overwritten-object-fails-late.md)
+- [A task that panics got three tries from each of its query's owners](faults-panics-are-counted-by-each-owner.md)
 - [A query that its owner still runs fails because a peer has no room for it](faults-query-of-a-leaving-owner-fails-for-lack-of-room.md)
 - [Queries that are queued at a coordinator which has lost the store can wait for minutes, though another coordinator could run them](faults-queue-stays-with-a-cut-off-owner.md)
+- [A task can be run again though its output still exists, mostly under heavy drains, which costs time](faults-rare-needless-reruns.md)
+- [After a loss, a few readers now and then send the store twice the requests that restoring its outputs takes](faults-readers-overtake-restores.md)
 - [A worker that was refused the tables while it was alone was not set aside when others came](faults-refused-while-alone.md)
 - [A coordinator whose clock was ahead failed writes to a folder ledger, and a killed one left a file there for ten minutes](faults-scratch-files-age-by-the-wall-clock.md)
 - [On Azure, an eviction that followed the notice of a reboot was not heard](faults-second-notice-is-not-heard.md)
 - [On a busy machine, a lane with short steps got less than its share of the cores](faults-shares-on-a-busy-machine.md)
 - [A worker whose reads of tables hung kept getting tasks if the queries timed out or were cancelled within 2 s](faults-short-hangs-go-unexamined.md)
 - [A worker that could not read the tables was set aside late, and several such were not at all](faults-sick-tables-not-set-aside.md)
+- [Outputs of a sound worker were made again because its link was full](faults-slow-holder-loses-its-outputs.md)
 - [A write took up to a minute to find the one worker that had its warehouse's mount](faults-slow-search-for-a-sound-worker.md)
 - [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)
 - [A stage that reads thousands of small saved outputs crawls while workers are lost every few seconds](faults-small-outputs-are-restored-slowly.md)
@@ -584,8 +611,11 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A ledger and a store in folders passed for a pair when they were swapped](faults-swapped-ledger-and-store.md)
 - [Two coordinators that started at once on two copies of the store were both let in](faults-two-starts-on-two-copies.md)
 - [Two coordinators that started at once, on two copies of a store with one URL, could both pass](faults-two-starts-with-one-url.md)
+- [A query that fitted the disk failed with `DISK_FULL` beside a result that nobody read](faults-unread-result-keeps-the-disk.md)
 - [A query that waits five minutes for a core fails with `NO_PROGRESS` if it loses a worker before and after](faults-wait-for-a-core-counts-as-a-stall.md)
 - [Each sweep listed the notes of all the writes of the last day](growth-each-sweep-lists-a-days-writes.md)
+- [After thousands of writes, a new collector on a slow store is late to remove a lost file](growth-first-sweep-is-slow.md)
+- [The keys that were listed for each statement grew with a table's versions of the last day](growth-metadata-is-listed-whole.md)
 - [Each coordinator that takes over the collection of garbage visits every write of the last day again](growth-new-collector-visits-every-write.md)
 - [A condition failed on a dropped row in a join without keys, in an outer join's `ON`, or by an overflow](known-04-guarded-condition-fails.md)
 - [One worker's absurd CPU clock failed queries for good, and filled their bills](known-06-absurd-cpu-time.md)
@@ -616,8 +646,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A flood of submissions is refused with 503 in place of 429](promises-flood-gets-503.md)
 - [On a slow ledger a cut-off owner kept its write from the peer that it had offered it to](promises-handover-on-slow-ledger.md)
 - [A write by Trino's protocol failed at its catalog's first error if one request for its link was hung up](promises-hang-up-fails-held-write.md)
+- [An owner whose catalog hangs, or that has lost the store, passes its commit on only after 20 to 45 s](promises-hanging-commit-is-passed-on-late.md)
 - [A query's profile and timeline showed a killed worker's tasks as running for ten more seconds](promises-killed-worker-works-on.md)
 - [An output that is saved after its query has ended can stay in the store for minutes](promises-late-outputs-stay.md)
+- [One lost worker made a query pass its limit on memory](promises-loss-counts-against-memory.md)
 - [While one orphan had no room, what its lost owner had run stopped all of the account's queries](promises-lost-owners-count-blocks-orphans.md)
 - [A complete write whose record the store had lost answered 410 at once](promises-lost-record-of-a-write-is-410.md)
 - [An offered write went to the same cut-off coordinators twice before it came back to the sound one](promises-offers-pass-over-a-peer.md)
@@ -625,20 +657,26 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [With pages of one row and long names, a result wrote gigabytes past its limits](promises-pages-of-one-batch.md)
 - [After a takeover, a query's `tasks_finished` stood still while tasks were finishing](promises-progress-stands-after-a-takeover.md)
 - [A quick read by Trino's protocol becomes two queries, with two bills, if etcd answers late](promises-quick-read-accepted-twice.md)
+- [Reclaims made a broadcast join pass its limit on CPU time](promises-reclaims-count-against-cpu.md)
 - [A write failed for good if the store refused its owner alone, or only once](promises-refused-owner-fails-rest-write.md)
 - [An ended query had no audit line for as long as its owner alone was without the store](promises-storeless-owner-keeps-ended-queries.md)
 - [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)
 - [Joins with a catalog that hangs took all of a user's planning threads](promises-stuck-joins-take-all-threads.md)
 - [A takeover forgot what finished tasks had used, so a query passed its limit and completed](promises-takeover-forgets-usage.md)
+- [A query's scanned bytes and CPU time can be undercounted if it loses its coordinator and its workers at once](promises-takeover-misses-recent-usage.md)
 - [A takeover put a waiting query behind all that its user had sent later](promises-takeover-reorders-queue.md)
+- [Each new owner let a paused result grow by `result_max_unread_size` again](promises-takeover-unpauses-a-result.md)
 - [A time limit came up to 2 s early if a frozen coordinator woke just as its replacement started](promises-time-limit-comes-early.md)
 - [After its folder of logs was removed, `up` never replaced a node](promises-up-without-its-logs.md)
+- [A kept result was given to a query whose limit on memory its run would have passed](reuse-result-passes-a-memory-limit.md)
 - [A user with no rights filled the store with writes that never started](security-17-held-writes-fill-store.md)
 - [A type of over 16 levels gives `INTERNAL`, or a view that cannot be read](security-24-deep-types.md)
 - [An admin could not explain a user's view over a view with columns hidden from that user](security-admin-cannot-explain.md)
 - [A file that was added to a masked folder could lock its readers out](security-appended-file-is-a-swap.md)
 - [`SHOW TABLES` listed a folder that is denied by a link within it](security-listed-despite-a-link-within.md)
 - [With rules, one folder that could not be read stopped the tables of all catalogs](security-one-folder-stops-all-catalogs.md)
+- [A table under two names at once was taken for a renamed one, which locked restricted readers out](security-second-name-is-taken-for-a-rename.md)
+- [Three everyday rebuilds locked restricted readers out](security-sound-rebuilds-lock-readers-out.md)
 - [Planning panicked on a lambda that gives a boolean key of an outer join](sql-10-lambda-on-join-key.md)
 - [A condition failed for a row that `EXISTS`, or a condition to its left, drops](sql-21-condition-fails-for-dropped-row.md)
 - [A grouped `sum` of decimals failed although its total fits](sql-22-sum-overflows-on-the-way.md)
@@ -649,6 +687,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A correlated subquery's `WHERE` can raise an error for a row that matches no outer row](sql-correlation-does-not-guard.md)
 - [`array_agg(DISTINCT)` and `max(DISTINCT)` refused times whose zone varies by row](sql-distinct-of-zoned-times.md)
 - [A division by a constant, or a cast of an infinite date, can fail for a row that a join drops](sql-division-fails-for-a-dropped-row.md)
+- [An `EXISTS` or `IN` that was correlated by a field of a row failed, unless it was a plain condition of `WHERE`](sql-exists-on-a-field-of-a-row.md)
 - [An aggregate over a window failed for a row that its `FILTER` drops](sql-filter-of-a-window.md)
 - [A guard with arithmetic in it, such as `n - 1 <> 0`, stopped guarding](sql-guard-with-arithmetic.md)
 - [The bound of a range that joins fails for a row that a comparison to its left drops](sql-guarded-bound-fails.md)
@@ -656,6 +695,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A cast to `timestamp(9)` of a date after 2261 failed the query, though a join drops its row](sql-limit-fails-for-a-dropped-row.md)
 - [`JOIN ... USING ("$path")` failed with `COLUMN_NOT_FOUND`](sql-path-in-using.md)
 - [The regular expression `(?:(?i)$)+` was called invalid](sql-regex-repeats-flags-and-an-anchor.md)
+- [A correlated scalar subquery raised an error for a row that matched no outer row](sql-scalar-subquery-fails-for-another-key.md)
 - [`t ANTI JOIN u` without `LEFT` or an alias was refused if `t` was named only outside its `ON`, or was not the first table](sql-semi-join-without-alias.md)
 - [`UNNEST` above a correlated subquery failed with "Non-unnested column must exist in output schema"](sql-unnest-over-renamed-column.md)
 - [A window over the elements of an `unnest` in the same `SELECT` was refused](sql-window-over-elements.md)
@@ -673,7 +713,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A valid file with an array of maps in Parquet's old two-level layout failed with `CORRUPT_FILE`](tables-legacy-array-of-maps.md)
 - [No Iceberg table into which DuckDB 1.4 had inserted could be read](tables-manifest-header-of-duckdb.md)
 - [An equality delete on a field of a struct was refused](tables-nested-equality-keys.md)
+- [One text that was not UTF-8 failed a whole `GROUP BY` or join on its column](tables-one-bad-byte-fails-a-grouping.md)
 - [A slow catalog was taken for one that is down](tables-slow-catalog-taken-for-down.md)
+- [A version 1 table is called corrupt if any snapshot names its manifests without a list](tables-snapshot-without-a-manifest-list.md)
 - [`SHOW STATS` of a partitioned Hive table was up to five minutes old](tables-stale-statistics-of-hive.md)
 - [One byte that is not UTF-8 made a column of text unreadable](tables-text-that-is-not-utf8.md)
 - [A table whose current manifest list was lost could not be read as of an earlier snapshot](tables-time-travel-needs-the-current-list.md)
@@ -683,6 +725,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [An Iceberg table that lists an unknown transform gives `CORRUPT_FILE`](tables-unknown-transform-is-corrupt.md)
 - [An unreadable value in a dropped row failed the query or not, by timing](tables-unreadable-value-in-a-dropped-row.md)
 - [An Iceberg table whose totals Spark has left too high failed with `CORRUPT_FILE` after PyIceberg adds to it](tables-whole-list-taken-for-cut.md)
+- [A coordinator whose clock was behind refused a fresh Iceberg file whose size its manifest has wrong](tables-wrong-clock-refuses-a-fresh-copy.md)
 - [A file whose size in its manifest was wrong gave `SNAPSHOT_GONE` for ever](tables-wrong-size-in-a-manifest.md)
 - [Two tests pass only if the caller's environment has cloud keys](tests-depend-on-the-callers-cloud-keys.md)
 - [Ten valid statements that write failed](writes-18-valid-writes-fail.md)
@@ -693,6 +736,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [An erased row's partition value stays in a manifest if `optimize` changes the partitioning or applies equality deletes](writes-compaction-keeps-an-erased-partition.md)
 - [In SeaweedFS's catalog, several `CREATE TABLE`s at once can fail with `SCHEMA_NOT_FOUND`](writes-creates-at-once-miss-their-schema.md)
 - [A `timestamptz` default from before 1970, with a fraction of a second, fails every write to its table](writes-default-before-1970.md)
+- [A table that was still in its catalog, and whose folder had been deleted, stopped every deletion](writes-deleted-table-stops-deletion.md)
+- [The files of lost attempts stayed for good if the collector was denied their table for a while](writes-denial-leaves-lost-files.md)
+- [Through REST, a dropped table's files stayed for good if the storage or the coordinator failed just after the drop](writes-drop-forgets-its-files.md)
 - [A `DROP` through REST left outdated metadata files for good](writes-drop-leaves-outdated-metadata.md)
 - [Dropping the key of live equality deletes left a table that Trino and Spark could not read](writes-dropped-key-of-equality-deletes.md)
 - [Dropping the last field that old files have of a row left a column that Trino and Spark could not read](writes-dropped-last-stored-field.md)
@@ -705,21 +751,25 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [An expiry was complete without having deleted its files, if its table was renamed and could not be loaded](writes-expiry-loses-sight-of-its-table.md)
 - [An expiry did not wait for the submissions of a coordinator that was cut off or draining](writes-expiry-passes-over-a-cut-off-peer.md)
 - [Through REST, `expire_snapshots` removes a tag or branch that another engine makes during its commit](writes-expiry-removes-a-new-tag.md)
+- [An expiry is complete, and its data files stay, if the coordinator lacks the disk of the table's `write.data.path`](writes-expiry-without-the-disk-of-the-data.md)
+- [Expiries took over 30 s in a busy catalog of 200 tables](writes-gate-swamps-its-catalog.md)
 - [Through REST, `CREATE OR REPLACE VIEW` with other columns gives `NOT_SUPPORTED`](writes-guard-refuses-new-columns.md)
+- [Through REST, a `DROP SCHEMA ... CASCADE` within ten minutes of a `COMMIT_UNKNOWN` in that schema can stop half way](writes-held-back-cascade-is-half-made.md)
 - [Through REST, a `CREATE TABLE` that was taken over and failed keeps its schema from being dropped for an hour or two](writes-hidden-table-blocks-a-drop.md)
 - [Writes do not renew vended credentials that the store refuses](writes-keep-refused-credentials.md)
 - [An expiry fails for good if the storage refuses only its coordinator](writes-local-denial-fails-an-expiry.md)
+- [A coordinator that is paused for over a minute while it plans can accept a query whose files an expiry has deleted](writes-long-pause-loses-a-snapshot.md)
 - [Through REST, one worker that lacked the mount failed a third of all `CREATE TABLE AS`](writes-new-table-without-the-mount.md)
 - [A NULL array from `IF` or `CASE` can be refused for a column whose elements are required](writes-null-array-with-null-elements.md)
 - [A write fails if one of its files stays open for longer than its vended credentials last](writes-open-file-outlives-its-credentials.md)
 - [Writers of different partitions conflict if the partition is a `time`, a `double`, or a bucket of a `uuid` or a decimal](writes-other-partitions-conflict.md)
 - [Through REST a `RENAME` in doubt ended with `COMMIT_UNKNOWN` if the cluster's own next statement moved or dropped its table](writes-own-statement-overtakes-a-rename.md)
 - [A write can fail early with `CATALOG_UNAVAILABLE` if its coordinator was paused during the commit](writes-owners-pause-counts-against-the-catalog.md)
+- [An expiry ended with `COMMIT_UNKNOWN` because another table had been denied for a moment](writes-passing-denial-fails-an-expiry.md)
 - [`CREATE OR REPLACE` ignored `format_version`](writes-replace-ignores-format-version.md)
 - [After `CREATE OR REPLACE TABLE`, Spark could not set a table's properties](writes-replace-leaves-a-metrics-mode.md)
 - [In version 3, an `UPDATE` of a table with a column `_row_id` wrote files that had the name twice](writes-row-id-twice-in-a-file.md)
 - [Through REST an `INSERT` whose table had gone took minutes to end while other tables kept moving](writes-search-in-a-busy-catalog.md)
-- [In SeaweedFS's catalog, `DROP SCHEMA ... CASCADE` failed while a query read one of its tables](writes-seaweedfs-cascade-and-a-reader.md)
 - [On SeaweedFS `CREATE TABLE "a b"` ran for `--stall-seconds`, and held up other statements](writes-seaweedfs-odd-name.md)
 - [In SeaweedFS's catalog, changing rows of a version 3 table gives `PERMISSION_DENIED`](writes-seaweedfs-refuses-deletion-vectors.md)
 - [With SeaweedFS's catalog a `CREATE VIEW` that lost its connection failed with `ALREADY_EXISTS`, for its own private name](writes-seaweedfs-view-meets-its-own-half.md)

@@ -31,16 +31,3 @@ def test_a_query_that_nobody_has_claimed_never_runs_beside_another_under_a_limit
     client.wait_for(waiting, lambda status: status["waiting_for"] != "admission", "its turn")
     assert worker.metric('events_total{event="abandoned_attempt_stopped"}') > 0
     assert len(client.result(waiting).rows) == 10
-
-    # Once another has its place, it waits for that one.
-    other = client.submit(ENDLESS)["id"]
-    client.wait_for(other, lambda status: status["state"] == "running")
-    witness = Client([cluster.add_coordinator(live_query_memory="1MiB").url])
-    witness.cancel(wait_until(lambda: held_back(witness), "a heartbeat to tell of it"))
-    successor = cluster.add_coordinator()
-    status = cluster.client().wait_for(
-        orphan, lambda it: it["owner"] == successor.id and it["waiting_for"] not in (None, "takeover"), "its takeover"
-    )
-    assert status["waiting_for"] == "admission" and successor.events("attempt_launched") == 0
-    client.cancel(other)
-    wait_until(lambda: successor.events("attempt_launched"), "it to run again")

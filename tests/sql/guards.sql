@@ -292,6 +292,12 @@ SELECT (SELECT count(*) FROM v WHERE v.k = a.id AND v.g = a.g AND IF(CAST(v.s AS
 --> fails INVALID_VALUE: red
 SELECT (SELECT sum(IF(10 / k > 5, 1, 0)) FROM (VALUES 0, 1, 2) b(k) WHERE k = 3 - id) FROM (VALUES 1, 2) a(id) ORDER BY id;
 --> extension bigint | [[0], [1]]
+SELECT (SELECT max(k) FROM (SELECT k, 10 / k AS ratio FROM (VALUES (1, 7, 0), (1, 7, 5)) b(g, day, k) WHERE g = id AND b.day = a.day))
+FROM (VALUES (1, 7)) a(id, day);
+--> integer | [[5]]
+SELECT (SELECT max(ratio) FROM (SELECT k, 10 / k AS ratio FROM (VALUES (1, 7, 0), (2, 7, 5)) b(g, day, k) WHERE g = 3 - id AND b.day = a.day))
+FROM (VALUES (1, 7)) a(id, day);
+--> extension integer | [[2]]
 
 -- A window fails for no partition of floats or maps that a condition drops. One that tells the zeros apart waits.
 SELECT x FROM (SELECT f, sum(6 / k) OVER (PARTITION BY f) x FROM (VALUES (0e0, 0), (2e0, 2)) t(f, k)) WHERE f > 1;

@@ -85,10 +85,6 @@ impl Accounts {
         self.here(limit) + elsewhere.sum::<u32>() < self.places(context, limit, peers)
     }
 
-    pub fn has_places(&self, context: &QueryContext, peers: &[Demand]) -> bool {
-        context.limits.concurrency.iter().all(|limit| self.has_place(context, limit, peers))
-    }
-
     /// What peers run is known a second late, so a limit can be passed for that long. While several coordinators have
     /// queries waiting, each keeps to an equal part. Only the oldest query may take any place that is free.
     fn allow(&self, context: &QueryContext, peers: &[Demand]) -> bool {

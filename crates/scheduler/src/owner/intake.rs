@@ -95,7 +95,6 @@ impl Scheduler {
         let (pressure, noticed) = (&mut self.shared.pressure, leaving_orphans.iter().filter(|it| it.draining));
         pressure.peers = peers;
         pressure.peers_out_of_memory.clone_from(out_of_memory);
-        pressure.counted = alive.iter().chain(leaving_orphans).map(|it| it.id).collect();
         pressure.accounted_for = alive.iter().chain(noticed).map(|it| it.id).collect();
         pressure.has_live_peer = alive.iter().any(|it| it.id != me);
     }

@@ -337,7 +337,7 @@ impl Scheduler {
         self.call_roll();
         for id in std::mem::take(&mut self.stirred) {
             let Some(query) = self.queries.get_mut(&id) else { continue };
-            if query.jumps_the_queue(|| self.accounts.has_places(query.context(), &self.shared.pressure.peers)) {
+            if query.jumps_the_queue() {
                 let context = query.context();
                 self.admissions[context.class as usize].admit_at_once(id, context, &mut self.accounts);
                 query.admit(&self.shared);

@@ -69,8 +69,6 @@ pub(super) struct Pressure {
     own: [LaneDemand; 3],
     pub peers: Vec<Demand>,
     pub peers_out_of_memory: Vec<NodeId>,
-    /// The coordinators whose running queries count against the limits.
-    pub counted: Vec<NodeId>,
     /// Those that are alive, or went after a notice.
     pub accounted_for: Vec<NodeId>,
     pub has_live_peer: bool,

@@ -45,8 +45,6 @@ pub(super) struct Adoption {
     has_untraced_launches: bool,
     /// This coordinator is younger than the query, so whole drains may have come and gone with nobody to see them.
     came_late: bool,
-    /// The last owner's queries no longer count against their limits, so another may have taken this one's place.
-    is_uncounted: bool,
 }
 
 impl Adoption {
@@ -87,7 +85,6 @@ impl Query {
             query.writer.push(Entry::CrashedOwner);
         }
         query.begin_probation(shared, &log);
-        query.adoption.is_uncounted = !shared.pressure.counted.contains(&log.owner);
         query.record_waits(shared.now);
         if query.phase == Phase::Committing {
             query.phase = Phase::Claiming;
@@ -191,12 +188,10 @@ impl Query {
         }
     }
 
-    /// A query that has left the queue under an earlier owner does not wait for admission again. Unless it has been an
-    /// orphan for so long that its tasks were stopped, and its account no longer `has_place` for it.
-    pub fn jumps_the_queue(&self, has_place: impl FnOnce() -> bool) -> bool {
+    /// A query that has left the queue under an earlier owner does not wait for admission again.
+    pub fn jumps_the_queue(&self) -> bool {
         let has_begun = !self.orders.workers().is_empty() || self.recorder.base().admitted_ms.is_some();
-        let is_stopped = self.adoption.is_uncounted && self.attempts.is_empty();
-        !self.is_admitted && (self.commit.is_some() || (has_begun && (!is_stopped || has_place())))
+        !self.is_admitted && (self.commit.is_some() || has_begun)
     }
 
     /// After a takeover any worker may have something, and every worker must learn the new epoch.

@@ -10,6 +10,7 @@
 //!                                   Scan b
 //! ```
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -41,7 +42,8 @@ pub fn carry_failures(
     if !correlation.is_in_plan(&aggregate.input)? {
         return Ok(None);
     }
-    let (mut rows, mut functions) = (of_plan(&aggregate.input, correlation, ids)?, Vec::new());
+    let read = aggregate.aggr_expr.iter().flat_map(Expr::column_refs).collect();
+    let (mut rows, mut functions) = (of_plan(&aggregate.input, &read, correlation, ids)?, Vec::new());
     for (function, name) in aggregate.aggr_expr.iter().zip(aggregate.schema.columns()) {
         let mut function = function.clone().unalias();
         let mut filter = None;
@@ -63,14 +65,24 @@ pub fn carry_failures(
 }
 
 /// Only projections may lie above the condition, since any other operator could drop a row that has failed.
-fn of_plan(plan: &LogicalPlan, correlation: &Correlation, ids: &mut ColumnIds) -> Result<Carrying> {
+/// A column that is not `read` is never computed, and so cannot fail.
+fn of_plan(
+    plan: &LogicalPlan,
+    read: &HashSet<&Column>,
+    correlation: &Correlation,
+    ids: &mut ColumnIds,
+) -> Result<Carrying> {
     match plan {
         _ if !correlation.is_in_plan(plan)? => Ok(Carrying { plan: plan.clone(), failure: None }),
         LogicalPlan::Filter(filter) => of_filter(filter, ids),
         LogicalPlan::Projection(projection) => {
-            let (mut rows, mut computed) = (of_plan(&projection.input, correlation, ids)?, Vec::new());
-            for (name, expr) in projection.schema.columns().into_iter().zip(&projection.expr) {
-                computed.push((name, rows.guard(expr.clone().unalias(), None, ids)?));
+            let items = Vec::from_iter(projection.schema.columns().into_iter().zip(&projection.expr));
+            let below = items.iter().filter(|(name, _)| read.contains(name)).flat_map(|(_, expr)| expr.column_refs());
+            let (mut rows, mut computed) =
+                (of_plan(&projection.input, &below.collect(), correlation, ids)?, Vec::new());
+            for (name, expr) in &items {
+                let expr = (*expr).clone().unalias();
+                computed.push((name.clone(), if read.contains(name) { rows.guard(expr, None, ids)? } else { expr }));
             }
             Ok(Carrying { plan: build::project(rows.plan, Vec::from_iter(rows.failure.clone()), computed)?, ..rows })
         }
