@@ -20,7 +20,7 @@ def test_a_query_that_nobody_has_claimed_never_runs_beside_another_under_a_limit
     (tmp_path / "limits.toml").write_text("[default]\nqueries_at_once = 1\n")
     cluster = new_cluster(tables, coordinator={"limits": tmp_path / "limits.toml"}).start(1, 1)
     (owner,), (worker,) = cluster.coordinators, cluster.workers
-    orphan = cluster.client().submit(ENDLESS + COMMENT)["id"]
+    cluster.client().submit(ENDLESS + COMMENT)
     wait_until(lambda: worker.metric("running_attempts"), "its tasks")
     client = Client([cluster.add_coordinator(live_query_memory="1MiB").url])
     waiting = wait_until(lambda: held_back(client), "the limit")
