@@ -506,11 +506,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 ## Other promises
 - **Open:** [`EXPLAIN (TYPE VALIDATE)` passes a few statements that are then refused](clients-validate-passes-some-refusals.md)
 - **Open:** [A task that crashes its worker while there is neither an owner nor a store can take more than three workers](faults-crash-that-nobody-hears-of.md)
+- **Open:** [The last coordinator fails a harmless query whose four owners were lost within seconds of each other](faults-last-survivor-fails-a-harmless-query.md)
 - **Open:** [Concurrent queries do not share their scans of row groups of only a few thousand rows, which costs time](faults-small-row-groups-not-shared.md)
 - **Open:** [The ledger keeps a binding for each restricted table that another engine has dropped, or each overwrite of its folder](growth-bindings-of-vanished-tables.md)
 - **Open:** [Readers that have waited for an input can together hold more than their query's limit on memory](promises-blocked-readers-pass-the-memory-limit.md)
 - **Open:** [A flood's refusal is 503 in place of 429 if one user has more than 64 MiB of requests waiting for 10 s](promises-long-flood-gets-503.md)
 - **Open:** [Queries that come to several coordinators within a second can exceed `queries_at_once`](promises-queries-that-start-together.md)
+- **Open:** [Each reclaim adds a little to the CPU time of a broadcast join, so that many can pass a tight limit](promises-reclaims-still-add-cpu-time.md)
 - **Open:** [Without a limit on scans or CPU, a query's status can lack a stage that was read early](promises-status-misses-a-stage-read-early.md)
 - **Open:** [A user can exceed `queries_at_once` if a running query has had no coordinator for 40 s, or all have been restarted](promises-unclaimed-query-is-not-counted.md)
 - **Open:** [`tasks_rerun` can be too low if a query loses its owner and its workers at once](promises-unrecorded-launches.md)
@@ -698,6 +700,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A correlated scalar subquery raised an error for a row that matched no outer row](sql-scalar-subquery-fails-for-another-key.md)
 - [`t ANTI JOIN u` without `LEFT` or an alias was refused if `t` was named only outside its `ON`, or was not the first table](sql-semi-join-without-alias.md)
 - [`UNNEST` above a correlated subquery failed with "Non-unnested column must exist in output schema"](sql-unnest-over-renamed-column.md)
+- [A column that nothing reads failed a correlated aggregate](sql-unused-column-fails-a-correlated-aggregate.md)
 - [A window over the elements of an `unnest` in the same `SELECT` was refused](sql-window-over-elements.md)
 - [Four kinds of Iceberg table that Spark or PyIceberg wrote failed with `CORRUPT_FILE`](tables-20-valid-tables-called-corrupt.md)
 - [Parquet's `ENUM` was `varbinary`](tables-21-enum-is-bytes.md)

@@ -31,3 +31,23 @@ def test_a_query_that_nobody_has_claimed_never_runs_beside_another_under_a_limit
     client.wait_for(waiting, lambda status: status["waiting_for"] != "admission", "its turn")
     assert worker.metric('events_total{event="abandoned_attempt_stopped"}') > 0
     assert len(client.result(waiting).rows) == 10
+
+
+def test_a_running_query_goes_on_after_a_restart_though_others_are_queued(new_cluster, tables, write_table, tmp_path):
+    write_table("t", "SELECT range i, md5(range::text) s FROM range(500000)", 20_000)
+    (limits := tmp_path / "limits.toml").write_text('[default]\nqueries_at_once = 1\nresult_max_unread_size = "2MB"\n')
+    settings = {"limits": limits, "split_bytes": "256KiB", "single_task_bytes": 0}
+    cluster = new_cluster(tables, coordinator=settings, worker={"cores": 1}).start(1, 1)
+    client, (old,) = cluster.client(), cluster.coordinators
+    first = client.submit("TABLE t")["id"]
+    client.wait_for(first, lambda status: status["waiting_for"] == "reader", "its pause")
+    for n in range(6):
+        client.submit(f"SELECT i + {n}, s FROM t")
+
+    old.notice(2)
+    wait_until(lambda: not old.alive, "its exit")
+    cluster.workers[0].kill()
+    cluster.add_coordinator()
+    cluster.add_worker()
+
+    assert len(cluster.client(patience=60).result(first).rows) == 500_000
