@@ -2,7 +2,7 @@
 //!
 //! A *tombstone*, an empty file in the write's folder, is written before a private name is dropped. It has two readers:
 //!
-//! - The holder of a [lease](crate::write::lease) learns that an empty holding is no receipt. So the name need not wait for the
+//! - The holder of a lease learns that an empty holding is no receipt. So the name need not wait for the
 //!   lease, which goes on keeping the files.
 //! - A later sweep learns that what is left of the metadata is no sign of a table which has moved to another catalog.
 
