@@ -94,12 +94,16 @@ The machine was shared with builds and other tests, at a load of 40 to 500 on 32
 | `8a86cb85` | 301 | **Stopped** at our limit. It had come to a standstill by 740 s. | 1,501 | | 252 | 354 | 1,118 | 1,155 |
 | `9ff0919d`, unoptimized | 303 | **Stopped** at our limit, with 1,497 of 1,540 tasks done. Its scans were short of CPU. | 1,501 | | 250 | 21 | 0 | 35 |
 | | 304, 305 | Stopped by us at 56% and 58% of the tasks, to leave the cores to seed 303 | 1,050 | | | 12, 10 | 0, 0 | 16, 19 |
+| `a645a251` | calm | Right | 481 | | 0 | 0 | 0 | 0 |
+| | 306 | Right | 1,135 | 2.4 | 191 | 16 | 0 | 71 |
+| | 307 | Right | 1,151 | 2.4 | 193 | 25 | 0 | 74 |
+| | 308 | Right | 1,077 | 2.2 | 181 | 31 | 0 | 83 |
 
 A rebuild is an attempt, so a task that is made again in pieces counts several times. Each run with a seed had one takeover. The limit is now 2,400 s.
 
-On the release build the scans take nearly twice their calm time. The rest of the time goes to the last readers: their tasks take 40 to 120 s over these links, where a worker lasts 96 s.
+On `71aa7ecf` the scans take nearly twice their calm time. The rest of the time goes to the last readers: their tasks take 40 to 120 s over these links, where a worker lasts 96 s.
 Seed 302 showed two congested stages that each ran on the same half of the workers, and [they now share it](bugs/faults-last-readers-outlast-their-workers.md).
-**Three seeds on one release build have yet to finish.**
+The four runs of `a645a251`, a release build with that change, ran side by side on 14 shared cores.
 
 ## A fault test whose scene changed
 `test_store_backlog.py` held an output back only after it had killed the holder. Its 38 outputs are now restored within milliseconds of the kill, so the hold often came too late,
