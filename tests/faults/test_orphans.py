@@ -3,7 +3,8 @@
 from harness import Client, wait_until
 
 ENDLESS = "SELECT max(a.value + b.value) FROM range(10000000) a, range(10000000) b"
-SHORT = "SELECT value FROM range(10)"
+# A kept result would wait for no place.
+SHORT = "SELECT value, random() FROM range(10)"
 # No text with it fits a coordinator that has 1 MiB for live queries.
 COMMENT = f"/*{' ' * 1_000_000}*/"
 
