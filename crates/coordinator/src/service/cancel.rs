@@ -47,7 +47,7 @@ impl QueryService {
         outcome: Outcome,
     ) -> Result<Reading, QueryError> {
         let stats = self.view(&reading.log).await.map(|view| view.stats);
-        let mut completion = match stats {
+        let completion = match stats {
             _ if reading.log.can_be_cancelled() && self.ledger.is_foreign_write(&reading.log)? => {
                 Some(self.prompt_end_of_foreign_write(&reading.log).await)
             }
@@ -68,12 +68,6 @@ impl QueryService {
         if outcome == Outcome::Cancelled && completion.is_none() && self.is_too_late(&reading.log, false).await? {
             return Ok(reading);
         }
-        // A cluster that has inherited the write may be a clone, whose original is at work on it. Any other rules it out
-        // only once it has ended, so that its own owner never meets the refusal.
-        let is_inherited = self.commits.inherited.may_contain(&reading.log.id);
-        if is_inherited && completion.is_none() && reading.log.can_be_cancelled() {
-            completion = self.rule_out(&reading.log, BRIEF_LOOK).await;
-        }
         let (started, query) = (Instant::now(), &reading.log.id.clone());
         while reading.log.can_be_cancelled() {
             if started.elapsed() > GIVE_UP_AFTER {
@@ -92,8 +86,9 @@ impl QueryService {
                     // The owner may be gone, or unable to read the log.
                     self.driver.stop_everywhere(query).await;
                 }
-                if !is_inherited && completion.is_none() {
-                    self.rule_out(log, WAIT_FOR_REFUSAL).await;
+                // Only now, or an owner that prepares the write first would meet the refusal and fail.
+                if completion.is_none() {
+                    self.rule_out(log).await;
                 }
             }
             reading = self.read_at_least_outline(user, query).await?;
@@ -101,17 +96,15 @@ impl QueryService {
         Ok(reading)
     }
 
-    /// Keeps a clone from committing the write, or gives the entries that complete it if one has. A write must end though
-    /// its catalog is down, so after `patience` this is left to the collector.
-    async fn rule_out(&self, log: &QueryLog, patience: Duration) -> Option<Vec<Entry>> {
-        let count_if_made = async {
+    /// Keeps a clone from committing a write that has ended. If its catalog is slow or down, that is left to the collector.
+    async fn rule_out(&self, log: &QueryLog) {
+        let refuse = async {
             let intent = self.commits.intent(&log.id, log.acceptance.change.as_ref()?).await.ok()??;
             let catalog = self.catalogs.get(&intent.catalog)?;
-            let is_made = self.commits.memory.run_repeatable(|| catalog.rule_out(&intent, &log.id)).await.ok()?;
-            if is_made { self.commits.find(log).await.ok()? } else { None }
+            self.commits.memory.run_repeatable(|| catalog.rule_out(&intent, &log.id)).await.ok()
         };
-        let count = tokio::time::timeout(patience, count_if_made).await.ok()??;
-        Some(vec![Entry::Published(vec![count]), Entry::Ended(self.ending(log, Outcome::Complete))])
+        let patience = if self.commits.inherited.may_contain(&log.id) { BRIEF_LOOK } else { WAIT_FOR_REFUSAL };
+        let _ = tokio::time::timeout(patience, refuse).await;
     }
 
     /// Whether the first cancel of a write that is not prepared has said that it is too late. If this is the first, it says `proposal`.
