@@ -47,7 +47,7 @@ impl QueryService {
         outcome: Outcome,
     ) -> Result<Reading, QueryError> {
         let stats = self.view(&reading.log).await.map(|view| view.stats);
-        let completion = match stats {
+        let mut completion = match stats {
             _ if reading.log.can_be_cancelled() && self.ledger.is_foreign_write(&reading.log)? => {
                 Some(self.prompt_end_of_foreign_write(&reading.log).await)
             }
@@ -67,6 +67,15 @@ impl QueryService {
         };
         if outcome == Outcome::Cancelled && completion.is_none() && self.is_too_late(&reading.log, false).await? {
             return Ok(reading);
+        }
+        // A cluster that has inherited the write may be a clone, whose original has made it since.
+        if completion.is_none() && reading.log.can_be_cancelled() && self.commits.inherited.may_contain(&reading.log.id)
+        {
+            let found = tokio::time::timeout(BRIEF_LOOK, self.commits.find(&reading.log)).await;
+            if let Ok(Ok(Some(count))) = found {
+                let complete = Entry::Ended(self.ending(&reading.log, Outcome::Complete));
+                completion = Some(vec![Entry::Published(vec![count]), complete]);
+            }
         }
         let (started, query) = (Instant::now(), &reading.log.id.clone());
         while reading.log.can_be_cancelled() {
