@@ -43,7 +43,7 @@ Leases remain for when it cannot, as on a disk that is full of the very files th
 
 | who ends the write | records the refusal | why then |
 |---|---|---|
-| A cancel, at a coordinator that has inherited the write | before the ledger, for up to 5 s | This may be the clone. If the log has the commit, the write is `complete`. |
+| A cancel, at a coordinator that has inherited the write | after the ledger, for up to 5 s | This may be the clone, so it looks first: if the log has the commit, the write is `complete`. A refusal before the ledger [failed the cluster's own writes](bugs/writes-cancel-refuses-its-own-write.md). |
 | Any other cancel | after the ledger, for up to 1 s before it answers | In the other order the write's own owner could prepare it meanwhile, and the cancel would be too late for a write that it had stopped. |
 | A limit or a failure | at the next sweep | The scheduler decides without I/O, and must also while the catalog is down. |
 

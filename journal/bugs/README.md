@@ -733,6 +733,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Two tests pass only if the caller's environment has cloud keys](tests-depend-on-the-callers-cloud-keys.md)
 - [Ten valid statements that write failed](writes-18-valid-writes-fail.md)
 - [With vended credentials a `CREATE TABLE AS` that lost its name stalled, and then got `COMMIT_CONFLICT`](writes-32-vended-create-loses-its-name.md)
+- [A cancel of a write that had been taken over could fail it with `COMMIT_CONFLICT`](writes-cancel-refuses-its-own-write.md)
 - [On SeaweedFS, `DROP SCHEMA ... CASCADE` dropped the tables and then ended with `COMMIT_UNKNOWN`](writes-cascade-trips-over-a-kept-table.md)
 - [Two collectors can delete each other's probe of the storage's clock](writes-collectors-share-a-probe.md)
 - [A `MERGE` that is sent just as a column is added gives `COMMIT_CONFLICT`](writes-column-added-while-planning.md)

@@ -8,7 +8,7 @@ Kind: outcome. State: open.
 **Cause.** A copy is known by its location, and this one has the same. Both clusters carry on the write, and each decides in its own ledger.
 
 **Fix.** In part. In a warehouse, the cluster that ends a write [records a refusal](../leases-on-files.md#in-a-warehouse), and the other then fails it with `COMMIT_CONFLICT`. A cancel does so before it answers,
-and a failure within a sweep. That leaves REST catalogs, which have no such log; a commit before that sweep; a commit by the clone before the original's cancel; and a warehouse that is down.
+and a failure within a sweep. That leaves REST catalogs, which have no such log; a commit before that sweep; a commit by the clone before the original's cancel; a commit just as the other cancels; and a warehouse that is down.
 
 No full fix keeps the other promises. A clone at the same location [cannot be told from its original](../adopt.md), and the original sees nothing of it. So both must act as a cluster without a clone does.
 They share only the catalog and its storage, and can agree only if each records its ending there before it tells a client. Every cancel, time limit and failure of a write would then wait for the catalog,

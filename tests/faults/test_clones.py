@@ -318,3 +318,17 @@ def test_the_refusals_of_many_cancelled_writes_do_not_race_each_other(new_cluste
         wait_until(lambda: f"{2 + len(writes):020}.json" in s3.objects(f"{root}/_catalog"), "a record for each")
         # A cancel that runs out of time may give up an offer in the middle.
         assert len(offers) <= 2 * len(writes)
+
+
+def test_an_inherited_write_has_ended_before_its_refusal_is_recorded(new_cluster, s3):
+    """Otherwise its own owner could meet the refusal."""
+    with Gateway(s3.endpoint) as bucket:
+        settings = {"catalog": f"local=warehouse:{s3.new_url()}", "sweep_seconds": 1}
+        cluster = new_cluster(None, env=s3_env(bucket.url), coordinator=settings).start(1, 0)
+        cluster.client().query("CREATE TABLE local.default.t (n bigint)")
+        cluster.client().submit("INSERT INTO local.default.t VALUES 1", id="w")
+        cluster.coordinators[0].kill()
+        client, states = Client([cluster.add_coordinator().url]), []
+        bucket.on(REFUSAL, lambda it: states.append(client.status("w")["state"]) or it.forward(), ALWAYS)
+        assert take_over_and_cancel(client) == "cancelled"
+        assert set(wait_until(lambda: states, "the refusal")) == {"cancelled"}
