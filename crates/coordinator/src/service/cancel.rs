@@ -71,11 +71,7 @@ impl QueryService {
         // A cluster that has inherited the write may be a clone, whose original has made it since.
         if completion.is_none() && reading.log.can_be_cancelled() && self.commits.inherited.may_contain(&reading.log.id)
         {
-            let found = tokio::time::timeout(BRIEF_LOOK, self.commits.find(&reading.log)).await;
-            if let Ok(Ok(Some(count))) = found {
-                let complete = Entry::Ended(self.ending(&reading.log, Outcome::Complete));
-                completion = Some(vec![Entry::Published(vec![count]), complete]);
-            }
+            completion = self.completion_in_warehouse(&reading.log).await;
         }
         let (started, query) = (Instant::now(), &reading.log.id.clone());
         while reading.log.can_be_cancelled() {
@@ -103,6 +99,17 @@ impl QueryService {
             reading = self.read_at_least_outline(user, query).await?;
         }
         Ok(reading)
+    }
+
+    /// The entries that complete the write, if a warehouse has it. No cancel of a running write waits for a server.
+    async fn completion_in_warehouse(&self, log: &QueryLog) -> Option<Vec<Entry>> {
+        let count_if_made = async {
+            let intent = self.commits.intent(&log.id, log.acceptance.change.as_ref()?).await.ok()??;
+            self.catalogs.get(&intent.catalog).filter(|catalog| !catalog.is_server())?;
+            self.commits.find(log).await.ok()?
+        };
+        let count = tokio::time::timeout(BRIEF_LOOK, count_if_made).await.ok()??;
+        Some(vec![Entry::Published(vec![count]), Entry::Ended(self.ending(log, Outcome::Complete))])
     }
 
     /// Keeps a clone from committing a write that has ended. If its catalog is slow or down, that is left to the collector.
