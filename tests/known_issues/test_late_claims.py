@@ -15,6 +15,8 @@ def test_an_orphan_waits_for_the_query_that_has_its_place(new_cluster, tables, t
         (owner,), (worker,) = cluster.coordinators, cluster.workers
         orphan = cluster.client().submit(ENDLESS + COMMENT)["id"]
         wait_until(lambda: worker.metric("running_attempts"), "its tasks")
+        # A query whose log does not yet say that it has begun counts as queued, and does wait.
+        wait_until(lambda: len(list(cluster.folder.glob(f"ledger/log/{orphan}.*"))) > 1, "a record of its progress")
         owner.kill()
         worker.kill()
         client = Client([cluster.add_coordinator(live_query_memory="1MiB").url])
