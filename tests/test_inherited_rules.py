@@ -24,10 +24,11 @@ def start(cluster_with_users, security, tmp_path):
     return start
 
 
-def dbt(run, name: str) -> None:
+def dbt(run, name: str, before_the_drop=lambda: None) -> None:
     run(f"CREATE TABLE {name}__dbt_tmp AS SELECT 1 id, 'secret' ssn")
     run(f"ALTER TABLE IF EXISTS {name} RENAME TO {name}__dbt_backup")
     run(f"ALTER TABLE {name}__dbt_tmp RENAME TO {name}")
+    before_the_drop()
     run(f"DROP TABLE IF EXISTS {name}__dbt_backup")
 
 
@@ -61,11 +62,11 @@ def test_the_bindings_of_earlier_builds_are_forgotten(start, tmp_path):
         return len(matches(tmp_path, "*/ledger/binding/[0-9a-f]*"))
 
     run, bob = start(HIDING + OTHERS)
-    for _ in range(6):
-        dbt(run, "people")
-    assert bindings() >= 12
+    # New names are bound in the background, in order. A table that is being bound as it is dropped would stay.
+    for dropped in range(6):
+        dbt(run, "people", lambda n=dropped: wait_until(lambda: bindings() == 3 * n + 2, "the last name to be bound"))
     # An edit starts the survey, which otherwise comes every five minutes.
     (tmp_path / "access.toml").write_text(f"rule = [{NO_TEMPORARIES}{HIDING}{OTHERS}]")
-    # The present table and the last that was dropped stay. So may one that was being bound as it was dropped.
-    wait_until(lambda: bindings() <= 8, "the survey")
+    # Two names of the present table, and three of the last that was dropped.
+    wait_until(lambda: bindings() == 5, "the survey")
     assert bob("TABLE people") == [(1,)]
