@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import tempfile
 
 import pyarrow as pa
 import pytest
@@ -163,6 +164,35 @@ def test_a_link_to_a_disk_that_is_away_in_a_folder_of_tables_stops_deletion(lake
     error = lake.client.wait_ended(lake.submit(f"ALTER TABLE t {EXPIRE}"))["error"]
     (folder_of_tables / "u").unlink()
     assert "'files.default'" in error["message"]
+
+
+def test_a_folder_of_tables_that_is_left_as_an_empty_mount_point_stops_deletion(tmp_path, iceberg_rest):
+    """A link that leads to one file system or another stands in for the mount."""
+
+    def mount(target):
+        root.unlink(missing_ok=True)
+        root.symlink_to(target)
+
+    iceberg_rest.clear()
+    root, disk = tmp_path / "tables", tmp_path / "disk"
+    (disk / "u").mkdir(parents=True)
+    mount(disk)
+    with (
+        tempfile.TemporaryDirectory(dir="/dev/shm") as empty,
+        lake_cluster(tmp_path / "cluster", iceberg_rest.url, more_catalogs=[f"files={root}"]) as own,
+    ):
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        importer, imported, all_files = source_with_an_importer(lake, location=f"file://{root}/u")
+        lake.other.drop_table(importer.name())
+        mount(empty)
+        assert (lake.run(f"ALTER TABLE t {EXPIRE}"), missing(all_files)) == ("CORRUPT_FILE", set())
+        mount(disk)
+        assert (lake.run(f"ALTER TABLE t {EXPIRE}"), missing(all_files)) == ("complete", all_files - imported)
+        # A disk whose tables were removed stops nothing, mounted or not.
+        shutil.rmtree(disk / "u")
+        for target in (disk, empty):
+            mount(target)
+            lake.direct("INSERT INTO t VALUES 3", "TRUNCATE TABLE t", f"ALTER TABLE t {EXPIRE}")
 
 
 def test_a_denial_of_another_table_that_passes_after_the_commit_fails_no_expiry(lake):

@@ -7,6 +7,6 @@ Kind: promise. State: fixed.
 
 **Cause.** Only the memory of that one try knew which files they were.
 
-**Fix.** They [are listed in the table's folder](../tombstones-of-tables.md) before the catalog is asked, and the collector finishes the work. It cannot with vended credentials, which end with the table's name.
+**Fix.** They [are listed in the table's folder](../tombstones-of-tables.md) before the catalog is asked, and the collector finishes the work. [With vended credentials it cannot](writes-vended-drop-leaves-files.md).
 
 **Test.** `tests/test_shared_files.py::test_the_files_of_a_table_that_its_catalog_has_forgotten_go_though_the_coordinator_dies`

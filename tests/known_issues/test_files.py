@@ -1,15 +1,18 @@
 """What a deletion of files cannot know of other tables."""
 
 import shutil
+import uuid
 
+import pyarrow.parquet as pq
 import pytest
 
 from harness import wait_until
 from harness.known_issues import Submission, scene
+from harness.system.files import matches
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from harness.workloads.shared_files import import_files, needed_files, on_disk
 from tests.faults.test_rest_commits import PUBLISH, kill_owner_at, replace_owner
-from tests.test_shared_files import EXPIRE, create, create_in_warehouse, deny, load, missing
+from tests.test_shared_files import EXPIRE, ONE, create, create_in_warehouse, deny, load, missing
 from tests.test_unreadable_tables import source_with_an_importer
 from tests.test_valid_writes import read_beside_a_cascade_on_seaweedfs
 
@@ -109,3 +112,37 @@ def test_an_importer_in_a_folder_of_tables_that_is_not_mounted_keeps_its_files(t
         (tables / "u").rename(tmp_path / "away")
         lake.run(f"ALTER TABLE t {EXPIRE}")
     assert not missing(imported)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-vended-drop-leaves-files.md")
+def test_with_vended_credentials_a_dropped_tables_files_go_though_the_coordinator_dies(tmp_path, iceberg_rest):
+    """The catalog may not purge it, since it has imported a file."""
+
+    iceberg_rest.clear()
+    option = "?vended-credentials=true"
+    with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url + option) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        pq.write_table(ONE, imported := tmp_path / "imported.parquet")
+        create(lake, "t").add_files([str(imported)])
+        lake.direct("INSERT INTO t VALUES 2")
+        files = needed_files([lake.table()])
+        query = kill_owner_at(lake, "DROP TABLE t", r"^DELETE \S*/tables/", arrives=True)
+        replace_owner(lake, lake.gateway.url + option, iceberg_rest.url + option, retention_seconds=8)
+        notes = lake.cluster.folder / "store" / "writes" / query
+        wait_until(lambda: not matches(notes, "*"), "the collector's last look")
+    assert missing(files) == files - {imported}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-old-table-loses-metadata-files.md")
+def test_a_table_of_an_earlier_release_keeps_its_metadata_files_whatever_its_folders_name(tmp_path, iceberg_rest):
+    """The table is as 0.3 has left it on a server that names folders by UUID."""
+
+    with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        properties = {"write.metadata.delete-after-commit.enabled": "true", "write.metadata.previous-versions-max": "1"}
+        create(lake, "t", location=f"file://{tmp_path}/{uuid.uuid4()}", properties=properties)
+        lake.direct("INSERT INTO t VALUES 1")
+        twin = lake.other.register_table((lake.schema, "twin"), lake.table().metadata_location)
+        lake.direct(*["INSERT INTO t VALUES 2"] * 3)
+        lake.other.drop_table(twin.name())
+    assert on_disk(twin.metadata_location).exists()

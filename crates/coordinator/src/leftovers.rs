@@ -80,6 +80,7 @@ impl Leftovers {
         &self,
         service: &QueryService,
         period: Duration,
+        unswept: Duration,
         store_time: SystemTime,
         stray_before: SystemTime,
     ) -> Result<(), QueryError> {
@@ -88,7 +89,7 @@ impl Leftovers {
         let notes = self.notes.find(&*self.store, &verdicts).await.map_err(unavailable)?;
         let noted: HashSet<_> = notes.iter().filter_map(write_of).collect();
         let retention = Duration::from_secs(service.settings.retention_seconds);
-        let now = &Moment { ledger_us: service.ledger.clock().earliest_us(), store_time, period, retention };
+        let now = &Moment { ledger_us: service.ledger.clock().earliest_us(), store_time, period, unswept, retention };
         let (verdicts, began) = (&verdicts, Instant::now());
         let notes = self.visits.due(notes, now, |note| write_of(note).is_some_and(|write| verdicts.contains(&write)));
         let visited = sweep_each(notes, |note| async move {

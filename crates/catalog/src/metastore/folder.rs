@@ -1,12 +1,14 @@
 //! A folder, on disk or in a bucket, with a folder in it for each table. It has one schema.
 
 use std::fmt::Display;
+use std::os::unix::fs::MetadataExt;
 
 use async_trait::async_trait;
 use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, corrupt};
 use holdfast_tables::storage::{Storage, parse_address};
 use object_store::path::{Path, PathPart};
+use parking_lot::Mutex;
 
 use super::{Definition, Metastore, refuse_overlap};
 use crate::aliases::{Alias, Location, Matters, Place, links_in};
@@ -18,6 +20,8 @@ pub struct FolderOfTables {
     storage: Storage,
     /// Whether the root was on a disk when the node started.
     was_on_disk: bool,
+    /// The device of a root on a disk, if it had tables at the start or at the latest check.
+    device_with_tables: Mutex<Option<u64>>,
 }
 
 impl FolderOfTables {
@@ -29,7 +33,19 @@ impl FolderOfTables {
             refuse_overlap(&root, store)?;
         }
         let was_on_disk = root.volume == Volume::Disk && std::path::Path::new(&format!("/{}", root.path)).is_dir();
-        Ok(Self { root, storage, was_on_disk })
+        let device_with_tables = Mutex::new(was_on_disk.then(|| device_if_used(&root)).flatten());
+        Ok(Self { root, storage, was_on_disk, device_with_tables })
+    }
+
+    /// Fails if the tables have gone and the root is on another device, as when only their disk's mount point is left.
+    async fn check_same_disk(&self, has_tables: bool) -> Result<()> {
+        let Ok(root) = tokio::fs::metadata(format!("/{}", self.root.path)).await else { return Ok(()) };
+        let mut known = self.device_with_tables.lock();
+        if !has_tables && known.is_some_and(|device| device != root.dev()) {
+            return Err(corrupt(&self.root, "it is empty, and its tables were on another disk; is that mounted?"));
+        }
+        *known = has_tables.then_some(root.dev());
+        Ok(())
     }
 
     /// Fails if the root has gone, or a table's link leads nowhere. A listing passes over both, and the disk may come back.
@@ -74,6 +90,7 @@ impl Metastore for FolderOfTables {
         let names = self.table_names(schema).await?;
         if self.root.volume == Volume::Disk {
             self.check_mounted().await?;
+            self.check_same_disk(!names.is_empty()).await?;
         }
         Ok(names)
     }
@@ -127,6 +144,12 @@ impl Metastore for FolderOfTables {
         }
         Ok(aliases)
     }
+}
+
+/// The device of a folder on a disk, unless it is empty.
+fn device_if_used(folder: &Address) -> Option<u64> {
+    let path = format!("/{}", folder.path);
+    std::fs::read_dir(&path).ok()?.next().and(std::fs::metadata(path).ok()).map(|it| it.dev())
 }
 
 /// A name is one path segment, and no hidden one, so it cannot lead out of the root.

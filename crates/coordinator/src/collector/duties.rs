@@ -85,9 +85,9 @@ impl Collector {
                 let is_due = done.since(name) + uncounted >= period + LEAST_WAIT_FOR_PEER.max(period / 2) * rank;
                 if is_due && tried_at.get(&duty).is_none_or(|at| at.elapsed() >= period) && running.insert(duty) {
                     tried_at.insert(duty, Instant::now());
-                    let (collector, began_at_us) = (collector.clone(), done.now_us);
+                    let (collector, began_at_us, unswept) = (collector.clone(), done.now_us, done.since(name));
                     sweeps.spawn(async move {
-                        if let Err(error) = collector.discharge(duty, name, began_at_us).await {
+                        if let Err(error) = collector.discharge(duty, name, began_at_us, unswept).await {
                             tracing::warn!(%error, duty = name, "a sweep was cut short");
                         }
                         duty
@@ -97,8 +97,14 @@ impl Collector {
         }
     }
 
-    async fn discharge(self: &Arc<Self>, duty: Duty, name: &str, began_at_us: i64) -> Result<(), QueryError> {
-        self.sweep(duty).await?;
+    async fn discharge(
+        self: &Arc<Self>,
+        duty: Duty,
+        name: &str,
+        began_at_us: i64,
+        unswept: Duration,
+    ) -> Result<(), QueryError> {
+        self.sweep(duty, unswept).await?;
         Ok(self.service.ledger.note_sweep(name, began_at_us).await?)
     }
 

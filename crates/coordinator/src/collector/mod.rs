@@ -95,7 +95,8 @@ impl Collector {
         Self { service, store, known_needed, pages, records, emptied, released, store_time, store_time_asked }
     }
 
-    async fn sweep(self: &Arc<Self>, duty: Duty) -> Result<(), QueryError> {
+    /// `unswept` is the time since any coordinator last did this duty.
+    async fn sweep(self: &Arc<Self>, duty: Duty, unswept: Duration) -> Result<(), QueryError> {
         let QueryService { ledger, audit, settings, leftovers, .. } = &*self.service;
         if matches!(
             duty,
@@ -119,7 +120,7 @@ impl Collector {
             Duty::Leftovers => {
                 let [store_time, stray_before] =
                     [Duration::ZERO, STRAY_LIFETIME].map(|age| self.store_time_before(age));
-                return leftovers.sweep(&self.service, self.period(duty), store_time, stray_before).await;
+                return leftovers.sweep(&self.service, self.period(duty), unswept, store_time, stray_before).await;
             }
             Duty::Audit => {
                 let queries = transfer_ended_queries(ledger, &audit.files, &settings.prices).await;

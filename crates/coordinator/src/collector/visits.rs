@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 /// A write is due whenever its age in seconds passes a power of this.
 const AGE_RATIO: f64 = 1.5;
-/// A collector makes up for the looks of so many periods before its sweep, which covers a change of collectors.
+/// A collector makes up for the looks of at least so many periods before its sweep, which covers a change of collectors.
 const PERIODS_MADE_UP: u32 = 3;
 
 /// The time of one sweep.
@@ -23,6 +23,8 @@ pub struct Moment {
     pub store_time: SystemTime,
     /// Between sweeps.
     pub period: Duration,
+    /// Since the last sweep that any collector has finished. No look that fell due meanwhile can be counted on.
+    pub unswept: Duration,
     /// An older note has most likely expired, and then the look at it is its last.
     pub retention: Duration,
 }
@@ -85,7 +87,8 @@ impl Visits {
 fn is_due_by_age(note: &ObjectMeta, now: &Moment) -> bool {
     let Ok(age) = now.store_time.duration_since(note.last_modified.into()) else { return true };
     let power = |age: Duration| age.as_secs_f64().log(AGE_RATIO).floor();
-    age > now.retention || power(age) > power(age.saturating_sub(now.period * PERIODS_MADE_UP))
+    let made_up = now.unswept.max(now.period * PERIODS_MADE_UP);
+    age > now.retention || power(age) > power(age.saturating_sub(made_up))
 }
 
 #[cfg(test)]
@@ -101,7 +104,8 @@ mod tests {
 
     fn at(second: u64) -> Moment {
         let [since, period, retention] = [second, 60, DAY].map(Duration::from_secs);
-        Moment { ledger_us: second as i64 * 1_000_000, store_time: SystemTime::UNIX_EPOCH + since, period, retention }
+        let (ledger_us, store_time) = (second as i64 * 1_000_000, SystemTime::UNIX_EPOCH + since);
+        Moment { ledger_us, store_time, period, unswept: period, retention }
     }
 
     #[test]
@@ -116,6 +120,16 @@ mod tests {
         let looks = Vec::from_iter((150..=DAY + 150).step_by(150).filter(is_due));
         assert!(looks.windows(2).all(|pair| pair[1] <= 2 * pair[0]) && looks.len() < 25, "{looks:?}");
         assert_eq!(looks.last(), Some(&(DAY + 150)));
+    }
+
+    #[test]
+    fn a_new_collector_makes_up_for_the_looks_of_sweeps_that_failed() {
+        // A look fell due at the age of 16,834 s, and the next does at 25,251 s.
+        let due = |unswept| {
+            let now = Moment { unswept: Duration::from_secs(unswept), ..at(20_000) };
+            Visits::default().due(vec![note(0)], &now, |_| false).len()
+        };
+        assert_eq!([due(3000), due(3200)], [0, 1]);
     }
 
     #[test]
