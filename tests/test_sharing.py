@@ -144,9 +144,9 @@ def test_a_full_store_costs_insurance_and_only_pages_wait(new_cluster, tpch, ser
     assert client.wait_for(export, lambda status: status["waiting_for"] == "store")["pages"] == 0
     # It reads no other stage, so none of its wait may be put down to one. Time for which the kernel kept it off a core
     # while it still computed does count as that, and takes a longer wait to outweigh.
-    waits = client.wait_for(export, lambda it: it["waits"]["store_ms"] > max(5000, 10 * it["waits"]["stages_ms"]))[
-        "waits"
-    ]
+    waits = client.wait_for(
+        export, lambda it: it["waits"] and it["waits"]["store_ms"] > max(5000, 10 * it["waits"]["stages_ms"])
+    )["waits"]
     assert waits["stages_ms"] < 500 + starved_ms(cluster)
 
     proxy.set()

@@ -9,11 +9,16 @@ SHORT = "SELECT value, random() FROM range(10)"
 COMMENT = f"/*{' ' * 1_000_000}*/"
 
 
+def is_admitted(status: dict) -> bool:
+    """A live query has no `waits` while its owner, after a pause, makes sure that it still owns it."""
+    return status["state"] == "complete" or (status["waits"] is not None and status["waiting_for"] != "admission")
+
+
 def test_a_query_that_nobody_has_claimed_never_runs_beside_another_under_a_limit_of_one(new_cluster, tables, tmp_path):
     def held_back(client: Client) -> str | None:
         """Until a heartbeat has told the peer of the running query, others pass."""
-        status = client.submit(SHORT)
-        if status["waiting_for"] == "admission":
+        status = client.wait_for(client.submit(SHORT)["id"], lambda it: it["waits"] or is_admitted(it))
+        if not is_admitted(status):
             return status["id"]
         client.wait_ended(status["id"])
         return None
@@ -29,7 +34,7 @@ def test_a_query_that_nobody_has_claimed_never_runs_beside_another_under_a_limit
     owner.kill()
 
     # It keeps its place for as long as its tasks run.
-    client.wait_for(waiting, lambda status: status["waiting_for"] != "admission", "its turn")
+    client.wait_for(waiting, is_admitted, "its turn")
     assert worker.metric('events_total{event="abandoned_attempt_stopped"}') > 0
     assert len(client.result(waiting).rows) == 10
 
