@@ -129,6 +129,26 @@ def test_an_earlier_snapshot_that_lacks_a_file_keeps_what_it_has_imported_and_st
     assert missing(all_files) == all_files - imported
 
 
+@pytest.mark.parametrize("fault", ["two current versions", "a lost list"])
+def test_an_unfinished_list_that_no_snapshot_has_stops_nothing(lake, fault, folder_of_tables, tmp_path):
+    folder = (tmp_path if fault == "a lost list" else folder_of_tables) / "u"
+    importer, imported, all_files = source_with_an_importer(lake, location=f"file://{folder}")
+    importer.append(ONE)
+    first, current = (on_disk(it.manifest_list) for it in importer.snapshots())
+    if fault == "a lost list":
+        first.unlink()
+    else:
+        lake.other.drop_table(importer.name())
+        shutil.copy(file := on_disk(importer.metadata_location), file.with_name(f"{file.name[:5]}-rival.metadata.json"))
+    whole = current.read_bytes()
+    for number, size in enumerate([0, 100, len(whole) - 20]):
+        current.with_name(f"snap-{number}-0-stray.avro").write_bytes(whole[:size])
+    current.write_bytes(whole[:100])
+    assert (lake.run(f"ALTER TABLE t {EXPIRE}"), missing(all_files)) == ("CORRUPT_FILE", set())
+    current.write_bytes(whole)
+    assert (lake.run(f"ALTER TABLE t {EXPIRE}"), missing(all_files)) == ("complete", all_files - imported)
+
+
 def test_an_earlier_snapshot_on_a_disk_that_is_not_mounted_stops_deletion(lake, tmp_path):
     importer, _, all_files = source_with_an_importer(lake, properties={"write.metadata.path": f"{tmp_path}/disk/u"})
     importer.transaction().remove_properties("write.metadata.path").commit_transaction()

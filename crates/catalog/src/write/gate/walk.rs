@@ -7,6 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use futures::StreamExt;
 use holdfast_iceberg::{ListSource, Locator};
+use holdfast_protocol::ErrorCode;
 use holdfast_tables::error::Result;
 use iceberg::spec::ManifestFile;
 use moka::sync::Cache;
@@ -105,17 +106,21 @@ impl<'a> Walk<'a> {
                 }
             }
         }
-        self.follow_lists(ids).await
+        self.follow_lists(ids, false).await
     }
 
-    /// `ids` has the snapshot of each list.
-    async fn follow_lists(&mut self, mut ids: HashMap<String, i64>) -> Result<()> {
+    /// `ids` has the snapshot of each list. Of lists that `may_be_strays`, a damaged one is passed over: a writer that crashes
+    /// leaves such a file, and each list that a snapshot is known to have is followed for that snapshot too.
+    async fn follow_lists(&mut self, mut ids: HashMap<String, i64>, may_be_strays: bool) -> Result<()> {
         self.is_contained &= !ids.keys().any(|path| self.known.has_followed(path));
         ids.retain(|path, id| !self.known.has_followed(path) && !self.leads_elsewhere(path, *id));
         let lists = Vec::from_iter(ids);
         let mut reads = read_lists(self.files, lists.iter().map(|it| ListSource::File(it.0.clone())).collect());
         for (path, id) in lists {
             let read = reads.next().await.expect("each list is read");
+            if may_be_strays && read.as_ref().is_err_and(|error| error.code == ErrorCode::CorruptFile) {
+                continue;
+            }
             if let Some(manifests) = self.unless_missing(&path, read)?
                 && self.follow_manifests(manifests).await?
             {
@@ -143,7 +148,7 @@ impl<'a> Walk<'a> {
         self.counts_deleted = true;
         self.verdicts.clear();
         self.follow_manifests(manifests).await?;
-        self.follow_lists(lists).await
+        self.follow_lists(lists, true).await
     }
 
     /// Returns whether all are known to be self-contained.
