@@ -80,6 +80,29 @@ def test_null_safe_keys_are_hashed_beside_others(rows, expected, client):
     assert count(client, rows) == expected
 
 
+# Many rows have no partner, and others have one by either key, by both, or several.
+EITHER = [
+    "a.id = b.n OR a.sparse = b.id",
+    "a.n <> b.id AND (a.id = b.third OR a.sparse = b.n AND b.tenant = 0 OR a.third = b.sparse)",
+]
+
+
+@pytest.mark.parametrize("on", EITHER)
+@pytest.mark.parametrize("sizes", [(2000, 5000), (5000, 2000)])
+def test_any_join_on_either_of_several_keys_is_hashed(on, sizes, client, duck):
+    a = f"(SELECT *, n - n % 3 AS third FROM big WHERE n < {sizes[0]}) a"
+    b = f"(SELECT *, n - n % 3 AS third FROM big WHERE n BETWEEN 999 AND {sizes[1] + 999}) b"
+    exists = f"EXISTS (SELECT 1 FROM {b} WHERE {on})"
+    for sql in [
+        *[f"SELECT a.n, b.n, b.note FROM {a} {kind} JOIN {b} ON {on}" for kind in ("LEFT", "RIGHT", "FULL")],
+        *[f"SELECT tenant, sparse, 0 FROM {a} WHERE {test}" for test in (exists, f"NOT {exists}")],
+        f"SELECT tenant, sparse, {exists} FROM {a}",
+    ]:
+        sql += " ORDER BY 1, 2, 3"
+        assert "NestedLoopJoin" not in str(client.query(f"EXPLAIN {sql}").rows), sql
+        assert client.query(sql).rows == duck.execute(sql).fetchall(), sql
+
+
 def test_a_null_safe_key_does_not_fail_for_a_row_without_a_partner(client):
     on = "a.n = b.n + 1000 AND CAST(a.text AS integer) IS NOT DISTINCT FROM b.number"
     assert count(client, f"small a LEFT JOIN small b ON {on}") == 300

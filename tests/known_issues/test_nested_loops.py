@@ -4,7 +4,7 @@ import pytest
 
 from harness.known_issues import scene
 
-EITHER = "t.a = u.a OR t.b = u.b"
+EITHER = "t.a = u.a OR t.b = 2 * u.b"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sql-outer-join-on-either-key.md")
