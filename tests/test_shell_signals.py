@@ -33,6 +33,15 @@ def test_statements_that_are_typed_ahead_all_run(new_cluster, tpch, tmp_path):
     assert submitted(cluster) == [first, *ahead, "VALUES 'the ' || 'end'"]
 
 
+def test_a_paste_that_is_not_bracketed_keeps_the_tabs_of_its_strings(new_cluster, tpch, tmp_path):
+    cluster, sql = new_cluster(tpch).start(1, 1), "VALUES -- it's\n\t\t'a\tb'"
+    with shell_of(cluster, tmp_path) as shell:
+        shell.expect("holdfast> ")
+        shell.type(f"{sql};\n")
+        shell.expect("1 row in")
+    assert submitted(cluster) == [sql]
+
+
 def test_a_paste_may_begin_with_commands(new_cluster, tpch, tmp_path):
     cluster = new_cluster(tpch).start(1, 1)
     with shell_of(cluster, tmp_path) as shell:

@@ -3,6 +3,8 @@
 use holdfast_sql::syntax::is_plain_name;
 use itertools::Itertools;
 
+use super::statements::ends_in_text;
+
 const KEYWORDS: &str = "ALL ANALYZE AND ARRAY AS ASC BETWEEN BY CASE CAST CATALOGS COLUMNS CREATE CROSS DELETE DESC \
     DESCRIBE DISTINCT DROP ELSE END EXCEPT EXISTS EXPLAIN FALSE FILTER FROM FULL FUNCTIONS GROUP HAVING IN INNER INSERT \
     INTERSECT INTERVAL INTO IS JOIN LEFT LIKE LIMIT NOT NULL OFFSET ON OR ORDER OVER PARTITION QUALIFY RESET RIGHT \
@@ -13,17 +15,20 @@ const ALL_COLUMNS: &str =
 
 /// Where the word at the cursor starts, and what may replace it. `ask` gives the first column of a statement's answer.
 pub fn candidates(line: &str, cursor: usize, ask: impl Fn(&str) -> Vec<String>) -> (usize, Vec<String>) {
+    // A terminal does not mark what is pasted while a query runs, so a tab of that text arrives as the key.
+    let is_indentation = line[..cursor].rsplit('\n').next().is_some_and(|it| it.trim().is_empty());
+    if is_indentation || ends_in_text(&line[..cursor]) {
+        return (cursor, vec!["\t".into()]);
+    }
     let before = line[..cursor].trim_end_matches(is_in_path);
     let (qualifier, typed) = line[before.len()..cursor].rsplit_once('.').unwrap_or(("", &line[before.len()..cursor]));
     let start = cursor - typed.len();
-    let is_in_text = before.matches('\'').count() % 2 == 1;
     let previous = before.split_whitespace().next_back().unwrap_or_default().to_lowercase();
     let lists = |statements: &[&str]| statements.iter().flat_map(|sql| ask(sql)).map(quoted).collect_vec();
     let (tables_from, schemas_from) =
         (format!("SHOW TABLES FROM {qualifier}"), format!("SHOW SCHEMAS FROM {qualifier}"));
 
     let offered = match (previous.as_str(), qualifier) {
-        _ if is_in_text => Vec::new(),
         ("", "") => keywords(typed),
         ("use", "") => lists(&["SHOW SCHEMAS", "SHOW CATALOGS"]),
         ("use", _) => lists(&[&schemas_from]),
@@ -121,7 +126,12 @@ mod tests {
             ("SELECT colo|", "SELECT [colour]"),
             ("SELECT o.| FROM ports p JOIN sales.orders AS o", "SELECT o.[\"order\" cost]"),
             ("SELECT é, ports.| FROM ports JOIN sales.orders", "SELECT é, ports.[\"port name\" country]"),
-            ("SELECT 'cou| FROM ports", "SELECT '[]"),
+            ("SELECT 'cou| FROM ports", "SELECT 'cou[\t]"),
+            ("SELECT $$a|", "SELECT $$a[\t]"),
+            ("SELECT 1,\n\t|", "SELECT 1,\n\t[\t]"),
+            ("-- it's|", "-- it's[\t]"),
+            ("-- it's\nSELECT colo|", "-- it's\nSELECT [colour]"),
+            ("SELECT 'a', \"colo|", "SELECT 'a', [colour]"),
         ] {
             assert_eq!(offered(text), expected);
         }

@@ -28,6 +28,18 @@ pub fn split(script: &str) -> Statements<'_> {
     Statements { complete, unfinished: has_code.then(|| script[start..].trim()) }
 }
 
+/// Whether what is typed next belongs to a string or a comment.
+pub fn ends_in_text(script: &str) -> bool {
+    let script = format!("{script} ");
+    let mut rest = script.as_str();
+    while let length = comment_length(rest).unwrap_or_else(|| token_length(rest))
+        && length < rest.len()
+    {
+        rest = &rest[length..];
+    }
+    !rest.starts_with([' ', '"'])
+}
+
 /// As for the engine, which takes a byte order mark for a space.
 fn is_blank(character: char) -> bool {
     character.is_whitespace() || character == '\u{feff}'
