@@ -100,7 +100,8 @@ impl KnownZones {
         if let Some(zone) = self.by_view.get(&view) {
             return *zone;
         }
-        if self.last.name() != names.value(row) {
+        // Arrow leaves an empty name beneath a NULL row that holds such a value. Any zone will do for that.
+        if self.last.name() != names.value(row) && !names.value(row).is_empty() {
             self.last = Zone::parse(names.value(row))
                 .expect("a zone is stored under its own name, and the database drops none");
         }
