@@ -7,6 +7,6 @@ Kind: promise. State: fixed.
 
 **Cause.** Only `EXECUTE name` is resolved beneath `EXPLAIN`. A function's constant arguments are first looked at in a task.
 
-**Fix.** Any statement is resolved beneath `EXPLAIN` as it is alone. Each function of texts is called once with its constants and empty texts (`statement/validate.rs`), except in a lambda or in a query with a barrier.
+**Fix.** Any statement is resolved beneath `EXPLAIN` as it is alone. Each function of texts is called once with its constants and empty texts (`statement/validate.rs`), except in a query with a barrier.
 
 **Test.** `tests/clients/test_validate.py`

@@ -5,11 +5,7 @@ import pytest
 from harness.known_issues import scene
 from harness.trino.answers import Endpoint
 
-REFUSED = [
-    r"SELECT transform(ARRAY[s], x -> regexp_like(x, '\p{InGreek}')) FROM t",
-    "EXPLAIN ANALYZE INSERT INTO t VALUES 'b'",
-    "SHOW CREATE VIEW t",
-]
+REFUSED = [r"SELECT regexp_replace(s, '\p{InGreek}', x -> x[1]) FROM t", "DROP SCHEMA w.default"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/clients-validate-passes-some-refusals.md")

@@ -9,6 +9,7 @@ use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::{ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, Volatility, lit};
 
 use crate::kernel::BoundKernel;
+use crate::lambda::Closure;
 use crate::{Type, Typed};
 
 /// A literal in place of kernels and casts over literals. Anything else stays, and so does what fails.
@@ -57,6 +58,12 @@ pub fn failure_on_empty_texts(expr: &Expr) -> Option<DataFusionError> {
         |ty: &Type| (ty.is_text() && binding.closures.is_empty()).then(|| ScalarValue::Utf8View(Some("".into())));
     let args = call.args.iter().enumerate().map(|(at, arg)| evaluate(arg).or_else(|| empty(binding.args.get(at)?)));
     invoke(&call.func, args)?.err()
+}
+
+/// The bodies of a call's lambdas, which are not among its children.
+pub fn lambda_bodies(expr: &Expr) -> Result<Vec<Expr>> {
+    let Expr::ScalarFunction(call) = expr else { return Ok(Vec::new()) };
+    BoundKernel::of(&call.func).iter().flat_map(|it| &it.binding().closures).map(Closure::body).collect()
 }
 
 /// Whether it may be written twice: it gives the same value both times, and is too small for the copies, if such

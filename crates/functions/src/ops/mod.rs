@@ -22,7 +22,7 @@ pub use arithmetic::{decimal_modulus, decimal_modulus_type, integer_modulus, on_
 pub use bits::{from_bits, to_bits};
 pub use compare::{Comparison, between, compare, implied_equality, in_list, is_distinct_from};
 pub use conditional::{case, coalesce, if_then, nullif};
-pub use constant::{failure_on_empty_texts, fold, is_trivial};
+pub use constant::{failure_on_empty_texts, fold, is_trivial, lambda_bodies};
 pub use key::{NAN_FIRST, NAN_LAST, is_sample_of_key};
 pub use key::{has_key, is_key, key, key_array, key_type, on_keys_of_groups, sort_key, value_of_group, value_of_rows};
 pub use like::{is_like_call, like};

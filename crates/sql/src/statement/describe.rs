@@ -25,8 +25,8 @@ pub enum Description {
     View(String),
     /// `DESCRIBE OUTPUT`.
     Output,
-    /// `EXPLAIN (TYPE VALIDATE)`.
-    Validity,
+    /// `EXPLAIN (TYPE VALIDATE)`, with its statement's own description if that may be refused.
+    Validity(Option<Box<Self>>),
     /// `DESCRIBE INPUT`.
     Input,
     /// `EXPLAIN (TYPE IO)`.
@@ -38,6 +38,11 @@ pub enum Description {
 }
 
 impl Description {
+    /// Whether it is only for tables, or only for views.
+    pub(super) fn depends_on_kind(&self) -> bool {
+        matches!(self, Self::Definition(_) | Self::View(_) | Self::Analysis(_))
+    }
+
     /// The query that gives the answer. `bound` has no column that its user may not read.
     pub(crate) fn query(
         &self,
@@ -94,7 +99,10 @@ impl Description {
                 let definition = create_table(table, columns, provider.and_then(comment_of), declaration.as_ref());
                 format!(r#"SELECT {} "Create Table""#, quote(&definition))
             }
-            Self::Validity => validate::query(&bound.plans)?,
+            Self::Validity(asked) => {
+                asked.iter().try_for_each(|asked| asked.query(request, bound, tables, context).map(drop))?;
+                validate::query(&bound.plans)?
+            }
             Self::Input => {
                 let count = count_parameters(&request.sql).map_err(|error| error.render(&request.sql))?;
                 parameter_types((0..count).map(|it| bound.signature.as_ref()?.parameters.get(&it)))

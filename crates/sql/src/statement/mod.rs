@@ -46,6 +46,16 @@ impl Request {
     pub fn shows_plan(&self) -> bool {
         self.mode != Mode::Run || matches!(self.description, Some(Description::Io | Description::Statistics))
     }
+
+    /// The request that asks whether this one would be taken.
+    fn validated(self) -> Self {
+        // It is refused by its mode, once its tables are known.
+        if self.mode == Mode::ExplainAnalyze && self.write.is_some() {
+            return self;
+        }
+        let asked = self.description.filter(Description::depends_on_kind).map(Box::new);
+        Self { mode: Mode::Run, description: Some(Description::Validity(asked)), ..self }
+    }
 }
 
 /// It parses, so it needs a planning thread's stack.
@@ -78,9 +88,6 @@ fn request(statement: Statement, sql: &str, context: &Context) -> Result<Request
         Request { write: Some(_), .. } if matches!(description, Description::Output) => {
             Ok(Request { description: Some(description), ..resolve(write::COUNT, context)? })
         }
-        request if matches!(description, Description::Validity) => {
-            Ok(Request { mode: Mode::Run, description: Some(description), ..request })
-        }
         request @ Request { mode: Mode::Run, description: None, .. } => {
             Ok(Request { description: Some(description), ..request })
         }
@@ -107,7 +114,7 @@ fn request(statement: Statement, sql: &str, context: &Context) -> Result<Request
             let mode = match kind {
                 ExplainKind::Plan { verbose } => Mode::Explain { verbose },
                 ExplainKind::Analyze => Mode::ExplainAnalyze,
-                ExplainKind::Validate => return describe(*statement, Description::Validity),
+                ExplainKind::Validate => return request(*statement, sql, context).map(Request::validated),
                 ExplainKind::Io => return describe(*statement, Description::Io),
             };
             Ok(Request { mode, ..request(*statement, sql, context)? })

@@ -7,7 +7,7 @@ use holdfast_functions::Zone;
 use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 
 use super::procedure::{is_kill_query, query_to_kill};
-use super::show::{matches, quote};
+use super::show::{matches, quote, quote_name};
 use super::validate::VALID;
 use crate::limits::Memory;
 use crate::syntax::ast::*;
@@ -207,6 +207,11 @@ fn command(statement: Statement, sql: &str, session: &dyn Session) -> Result<Com
                     .check_property(&name, &value)
                     .map_err(|it| SqlError::new(it.code, Span::default(), it.message))?;
                 Command::Query(VALID.to_owned())
+            }
+            // That looks for the schema as `USE` does.
+            Command::Use { catalog, schema } => {
+                let name = catalog.iter().chain([&schema]).map(|part| quote_name(part)).collect::<Vec<_>>().join(".");
+                Command::Query(format!("EXPLAIN (TYPE VALIDATE) SHOW TABLES FROM {name}"))
             }
             _ => Command::Query(VALID.to_owned()),
         },
