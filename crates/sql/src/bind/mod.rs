@@ -47,6 +47,7 @@ use datafusion::common::DataFusionError;
 use holdfast_functions::{Context, classify};
 use holdfast_protocol::{ErrorCode, QueryError};
 
+use crate::pin::reached;
 use crate::plan::build::{self, Definition};
 use crate::plan::{self, ColumnIds, Plans};
 use crate::syntax::SqlError;
@@ -138,10 +139,18 @@ struct Block {
 
 impl<'a> Binder<'a> {
     fn new(tables: &'a PinnedTables, context: &'a Context) -> Self {
+        let mut ids = ColumnIds::default();
+        for (_, table) in reached(tables) {
+            table.provider.schema().fields().iter().for_each(|field| ids.avoid(field.name()));
+        }
+        Self::with_ids(tables, context, ids)
+    }
+
+    fn with_ids(tables: &'a PinnedTables, context: &'a Context, ids: ColumnIds) -> Self {
         Self {
             context,
             tables,
-            ids: ColumnIds::default(),
+            ids,
             ctes: Vec::new(),
             functions: Vec::new(),
             block: Block::default(),
@@ -162,7 +171,7 @@ impl<'a> Binder<'a> {
     }
 
     fn in_context<T>(&mut self, context: &Context, bind: impl FnOnce(&mut Binder) -> T) -> T {
-        let own = std::mem::replace(self, Self::new(self.tables, self.context));
+        let own = std::mem::replace(self, Self::with_ids(self.tables, self.context, ColumnIds::default()));
         let mut inner = Binder { context, ..own };
         let bound = bind(&mut inner);
         let Binder { ids, ctes, functions, block, lambda_bytes, names_path, signature, .. } = inner;

@@ -105,7 +105,7 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut Binder, &Expr) -> Result<T>,
     ) -> Result<T> {
         let QueryBody::Values(expression) = &rule.query.body else { unreachable!("a rule is pinned as VALUES") };
-        let mut binder = Binder { ids: std::mem::take(&mut self.ids), ..Binder::new(&rule.tables, &rule.context) };
+        let mut binder = Binder::with_ids(&rule.tables, &rule.context, std::mem::take(&mut self.ids));
         let bound = bind(&mut binder, &expression[0]);
         self.ids = binder.ids;
         bound

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use super::items::check_aliases;
 use super::scope::{Field, Relation, Scope};
 use super::{Binder, PinnedTable, Result, at, invalid};
-use crate::plan::build;
+use crate::plan::{build, is_reserved_name};
 use crate::syntax::ast::{self, Alias, Ident, RelationKind, Span, TableRef};
 use crate::syntax::{self, SqlError};
 
@@ -109,7 +109,7 @@ impl Binder<'_> {
             let mut column = Column::new(qualifier.cloned(), stored.name());
             let value = cast::import(Expr::Column(column.clone()), stored.data_type())?;
             let name = Ident::new(stored.name().to_lowercase(), span);
-            if matches!(value.expr, Expr::Column(_)) {
+            if matches!(value.expr, Expr::Column(_)) && !is_reserved_name(stored.name()) {
                 kept.push(column.clone());
             } else {
                 column = self.ids.fresh(&name.name);

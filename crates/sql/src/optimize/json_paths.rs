@@ -34,8 +34,7 @@ fn merge_calls(node: LogicalPlan, columns_made: &mut usize) -> Result<Transforme
     for document in calls.iter().filter(|call| call.is_for_every_row).map(|call| &call.document).unique() {
         let own = calls.iter().filter(|call| call.document == *document).map(|call| &call.expr).unique().collect_vec();
         for group in own.chunks(MOST_PATHS).filter(|group| group.len() > 1) {
-            *columns_made += 1;
-            let column = Column::from_name(format!("__json_paths_{columns_made}"));
+            let column = new_column(columns_made, node.inputs()[0]);
             let (row, reads) = PathCall::merge(&group.iter().copied().filter_map(PathCall::of).collect_vec(), &column)?;
             merged.push(row.alias(column.name));
             replacements.extend(group.iter().copied().zip(reads));
@@ -61,8 +60,7 @@ fn move_calls_to_keys(node: LogicalPlan, columns_made: &mut usize) -> Result<Tra
     };
     let (mut columns, mut replacements) = (keys.expr.clone(), HashMap::new());
     for call in calls.iter().filter(can_move).map(|call| &call.expr).unique() {
-        *columns_made += 1;
-        let column = Column::from_name(format!("__json_paths_{columns_made}"));
+        let column = new_column(columns_made, &keys.input);
         columns.push(call.clone().alias(&column.name));
         replacements.insert(call, Expr::Column(column));
     }
@@ -71,6 +69,17 @@ fn move_calls_to_keys(node: LogicalPlan, columns_made: &mut usize) -> Result<Tra
     }
     let input = Projection::try_new(columns, Arc::clone(&keys.input))?;
     replace_calls(node, input, &replacements)
+}
+
+/// Its name is none of the `input`'s, which may be a table's.
+fn new_column(columns_made: &mut usize, input: &LogicalPlan) -> Column {
+    loop {
+        *columns_made += 1;
+        let name = format!("__json_paths_{columns_made}");
+        if !input.schema().has_column_with_unqualified_name(&name) {
+            return Column::from_name(name);
+        }
+    }
 }
 
 /// Gives the node a new input, which has computed the calls that are replaced.

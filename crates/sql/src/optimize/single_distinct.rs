@@ -16,7 +16,7 @@ use super::eager_aggregation::Partials;
 use crate::optimize::ExactExpr;
 use crate::plan::build;
 
-const VALUE: &str = "__distinct";
+const VALUE: &str = "__distinct_0";
 
 pub fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {
     let rewrite = |plan| match &plan {

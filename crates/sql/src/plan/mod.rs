@@ -5,7 +5,7 @@ mod ids;
 mod shared;
 mod subquery;
 
-pub use ids::ColumnIds;
+pub use ids::{ColumnIds, is_reserved_name};
 pub use shared::{
     Materializer, Plans, SharedPlan, SharedScanExec, SharedTable, behind_barrier, finish, mention, reads_work_table,
     share,
