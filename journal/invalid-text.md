@@ -38,7 +38,7 @@ Replacement [made one text of several](bugs/tables-texts-that-differ-in-invalid-
 | Refuse the value in every query | `SELECT *` and `LIKE` fail, whose answers are Trino's |
 | A second key with the stored bytes | Every grouping of valid text loses its fast path for one key |
 | **Refuse it where it is a key, is compared with another text, or is stored** | A grouping fails even if nothing collides. No task sees all the values, so none can know |
-| **A tag after the replaced text, which spells the stored bytes** | No function may see it. So it serves only columns whose values stay whole, and the others are refused |
+| **A tag after the replaced text, which spells the stored bytes** | No function may see it. So it serves only columns whose values stay whole or are only measured, and the others are refused |
 
 `sql/exact_texts.rs` follows the lineage of columns through the optimized plan, and marks the scans. A function that takes several texts is taken to compare them,
 unless it is listed as one that only carries them. So a function that is added later errs towards a refusal. Valid text never reaches the check.

@@ -102,6 +102,13 @@ def test_every_encoding_and_depth(client, table):
         ("SELECT town FROM t WHERE id = 0 EXCEPT SELECT town FROM t WHERE id = 1", [(CAFE,)]),
         ("SELECT town, count(*) OVER (PARTITION BY town) FROM t", [(CAFE, 1)] * 2),
         ("SELECT id, rank() OVER (ORDER BY town) FROM t ORDER BY 1", [(0, 1), (1, 2)]),
+        ("SELECT town, length(town), town LIKE 'caf_' FROM t GROUP BY 1", [(CAFE, 4, True)] * 2),
+        ("SELECT town, sum(length(town)) FROM t GROUP BY 1 HAVING max(strpos(town, 'e')) = 0", [(CAFE, 4)] * 2),
+        ("SELECT length(town), count(DISTINCT town) FROM t GROUP BY 1", [(4, 2)]),
+        ("SELECT sum(length(town)) OVER (PARTITION BY town) FROM t", [(4,)] * 2),
+        ("SELECT a.id FROM t a JOIN t b ON a.town = b.town AND length(a.town) = b.id + 4", [(0,)]),
+        ("SELECT (SELECT count(*) FROM range(99) WHERE value < length(town)) FROM t", [(4,)] * 2),
+        ("SELECT id FROM t a WHERE 0 NOT IN (SELECT id FROM t WHERE id = a.id AND 4 / length(town) = 1)", [(1,)]),
         ("WITH m AS MATERIALIZED (SELECT id, town FROM t) SELECT town FROM m a JOIN m b USING (town)", [(CAFE,)] * 2),
     ],
 )
@@ -113,7 +120,7 @@ def test_whole_texts_are_kept_apart_by_their_bytes(client, sql, expected):
     "sql",
     [
         "SELECT upper(town), count(*) FROM t GROUP BY 1",
-        "SELECT town, length(town) FROM t GROUP BY 1",
+        "SELECT town, upper(town) FROM t GROUP BY 1",
         "SELECT array_agg(DISTINCT town) FROM t",
         "SELECT ARRAY[k] FROM (SELECT coalesce(town, '?') k FROM t GROUP BY 1)",
         "SELECT CAST(k AS json) FROM (SELECT town k FROM t GROUP BY ROLLUP (town, id))",

@@ -2,8 +2,8 @@
 //!
 //! Any other scan gives U+FFFD for invalid bytes. That is what Trino's clients show too, but it makes one text of
 //! `caf\xE8` and `caf\xE9`. So it must not reach a key, a comparison with another text, a conversion to bytes, or a file.
-//! A column whose values stay whole gets a tag on each invalid one, which the result leaves out. A function would see that
-//! tag, so any other column's scan refuses an invalid value.
+//! A column whose values stay whole gets a tag on each invalid one, which the result leaves out. So does a function that
+//! only measures the column, such as `length`. Any other would see the tag, so its column's scan refuses an invalid value.
 //!
 //! ```text
 //!                                                Project: untagged(town), lower(street), max(note)
@@ -20,6 +20,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{Column, DFSchema, Result, TableReference};
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, TableScan};
 use holdfast_catalog::{InvalidText, has_files, may_be_replaced, with_exact_texts};
@@ -64,8 +65,12 @@ pub fn mark_exact_texts(plans: Plans, is_stored: bool) -> Result<Plans> {
     if is_stored {
         lineage.refused.extend(result.iter().flatten().cloned());
     }
+    let mut measures = std::mem::take(&mut lineage.measures);
     let treatments = lineage.treatments();
-    let mark = |mut plan| {
+    let has_tags = |sources: &Sources| sources.iter().any(|it| treatments.get(it) == Some(&InvalidText::Tag));
+    measures.retain(|_, measure| has_tags(&measure.sources));
+    let mark = |plan| {
+        let mut plan = without_tags_in(plan, &measures)?;
         if let LogicalPlan::TableScan(scan) = &mut plan
             && let of_scan = ((scan.table_name.clone(), 0)..(scan.table_name.clone(), usize::MAX))
             && let exact = BTreeMap::from_iter(treatments.range(of_scan).map(|((_, position), it)| (*position, *it)))
@@ -76,11 +81,10 @@ pub fn mark_exact_texts(plans: Plans, is_stored: bool) -> Result<Plans> {
             scan.source = provider_as_source(table);
             return Ok(Transformed::yes(plan));
         }
-        Ok(Transformed::no(plan))
+        Ok(Transformed::new_transformed(plan, !measures.is_empty()))
     };
     let mut plans = plans.rewrite(|plan, _| plan.transform_up_with_subqueries(mark).data())?;
 
-    let has_tags = |sources: &Sources| sources.iter().any(|it| treatments.get(it) == Some(&InvalidText::Tag));
     if result.iter().any(has_tags) {
         let shown = |(column, sources): (Column, &Sources)| match has_tags(sources) {
             true => build::named(untagged(column.clone().into()), column),
@@ -90,6 +94,44 @@ pub fn mark_exact_texts(plans: Plans, is_stored: bool) -> Result<Plans> {
         plans.root = LogicalPlan::Projection(Projection::try_new(columns, plans.root.into())?);
     }
     Ok(plans)
+}
+
+/// A call that takes one column's text and gives no text, such as `length(town)`.
+struct Measure {
+    column: Expr,
+    sources: Sources,
+}
+
+fn without_tags_in(plan: LogicalPlan, measures: &HashMap<Expr, Measure>) -> Result<LogicalPlan> {
+    if measures.is_empty() || matches!(&plan, LogicalPlan::TableScan(scan) if is_stored(scan)) {
+        return Ok(plan);
+    }
+    let untag = |part: Expr| match is_flat_call(&part).then(|| measures.get(&part)).flatten() {
+        Some(Measure { column, .. }) => {
+            part.map_children(|arg| Ok(Transformed::yes(if arg == *column { untagged(arg) } else { arg })))
+        }
+        None => Ok(Transformed::no(part)),
+    };
+    let names = NamePreserver::new(&plan);
+    let rewrite = |expr: Expr| {
+        let name = names.save(&expr);
+        Ok(expr.transform_up(untag)?.update_data(|expr| name.restore(expr)))
+    };
+    plan.map_expressions(rewrite).data()
+}
+
+/// Whether it is a function or a `LIKE` of nothing but columns and constants.
+fn is_flat_call(expr: &Expr) -> bool {
+    let is_leaf = |arg: &Expr| matches!(arg, Expr::Column(_) | Expr::Literal(..));
+    match expr {
+        Expr::ScalarFunction(call) => call.args.iter().all(is_leaf),
+        Expr::Like(like) => is_leaf(&like.expr) && is_leaf(&like.pattern),
+        _ => false,
+    }
+}
+
+fn is_stored(scan: &TableScan) -> bool {
+    source_as_provider(&scan.source).is_ok_and(|table| has_files(&*table))
 }
 
 #[derive(Default)]
@@ -102,6 +144,8 @@ struct Lineage {
     refused: Sources,
     /// Those that their own scan's filters need exactly.
     refused_in_filters: Sources,
+    /// By their calls.
+    measures: HashMap<Expr, Measure>,
     /// Of the materialized subplans, by id and column.
     shared: HashMap<(u32, usize), Sources>,
 }
@@ -185,7 +229,7 @@ impl Lineage {
 
     fn of_scan(&mut self, scan: &TableScan) -> Result<Vec<Sources>> {
         let schema = DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?;
-        let is_stored = source_as_provider(&scan.source).is_ok_and(|table| has_files(&*table));
+        let is_stored = is_stored(scan);
         let sources = |position| match SharedTable::of_scan(scan) {
             Some(table) => self.shared.get(&(table.id, position)).cloned().unwrap_or_default(),
             None if is_stored && may_have_text(schema.field(position).data_type()) => {
@@ -246,11 +290,18 @@ impl Lineage {
         let shows_bytes = matches!(expr, Expr::ScalarFunction(call) if OF_BYTES.contains(&call.name()));
         match expr.get_type(&input.schema) {
             Ok(result) if !result.is_binary() && !shows_bytes => {
-                if compares_texts(expr, &operands, &input.schema) {
+                let compares = compares_texts(expr, &operands, &input.schema);
+                if compares {
                     self.compared.push(sources.clone());
                 }
                 if !keeps_texts_whole(expr, &operands, &result) {
-                    self.looked_into.extend(sources.iter().cloned());
+                    match measured_column(expr, &operands, input).filter(|_| !compares && !may_have_text(&result)) {
+                        Some(column) => {
+                            let blank = || Measure { column: column.clone(), sources: Sources::new() };
+                            self.measures.entry(expr.clone()).or_insert_with(blank).sources.extend(sources.clone());
+                        }
+                        None => self.looked_into.extend(sources.iter().cloned()),
+                    }
                 }
                 sources.retain(|_| may_have_text(&result));
             }
@@ -258,6 +309,15 @@ impl Lineage {
         }
         Ok(sources)
     }
+}
+
+/// The one operand of a flat call that has stored text, if that is a column of plain texts.
+fn measured_column<'a>(expr: &Expr, operands: &[&'a Expr], input: &Input) -> Option<&'a Expr> {
+    let has_sources = |it: &&Expr| it.try_as_col().is_some_and(|column| input.columns.contains_key(column));
+    let column = operands.iter().copied().filter(has_sources).exactly_one().ok()?;
+    // `untagged` is nullable, and the plan's schemas must stay right.
+    let suits = is_flat_call(expr) && expr.nullable(&input.schema).ok()?;
+    (suits && column.get_type(&input.schema).ok()?.is_string()).then_some(column)
 }
 
 fn may_have_text(data_type: &DataType) -> bool {
