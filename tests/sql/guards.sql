@@ -66,6 +66,10 @@ SELECT v FROM (VALUES '7', '1', 'x') a(v) WHERE EXISTS (SELECT 1 FROM (VALUES 1,
 --> varchar(1) | [["7"], ["x"]]
 SELECT v, k FROM (VALUES '3', 'x') a(v) LEFT JOIN (VALUES 1, 4) b(k) ON a.v <> 'x' AND CAST(a.v AS integer) > b.k;
 --> extension varchar(1), integer | [["3", 1], ["x", null]]
+SELECT count(*) FROM (VALUES '1', 'red') a(s) JOIN (VALUES 1, 2) b(x) ON length(s) + x < 4 AND IF(CAST(s AS integer) > 5, 1, 0) < x;
+--> extension bigint | [[2]]
+SELECT count(*) FROM (VALUES '1', 'red') a(s) JOIN (VALUES 1, 2) b(x) ON length(s) + x < 5 AND IF(CAST(s AS integer) > 5, 1, 0) < x;
+--> fails INVALID_VALUE: red
 
 -- However long an argument of coalesce is, those after it are computed only where it is NULL.
 SELECT n, coalesce(CASE WHEN n = 0 THEN 0 WHEN n = 10 THEN 0 WHEN n = 11 THEN 1 WHEN n = 12 THEN 2 WHEN n = 13 THEN 3 WHEN n = 14 THEN 4 WHEN n = 15 THEN 5 WHEN n = 16 THEN 6 WHEN n = 17 THEN 7 WHEN n = 18 THEN 8 WHEN n = 19 THEN 9 WHEN n = 20 THEN 10 WHEN n = 21 THEN 11 WHEN n = 22 THEN 12 WHEN n = 23 THEN 13 WHEN n = 24 THEN 14 WHEN n = 25 THEN 15 WHEN n = 26 THEN 16 WHEN n = 27 THEN 17 WHEN n = 28 THEN 18 WHEN n = 29 THEN 19 END, 10 / n) FROM (VALUES 0, 2, 11) t(n);
@@ -314,3 +318,17 @@ SELECT x FROM (SELECT f, count(*) OVER (PARTITION BY f) x FROM (VALUES 0e0, -0e0
 WITH t(g) AS (VALUES 1, 4, 5), u(id) AS (VALUES BIGINT '3', BIGINT '4')
 SELECT count(*) FROM t WHERE g IN ((SELECT max(id) FROM u), NULL) OR g > (SELECT max(id) FROM u);
 --> bigint | [[2]]
+
+-- An aggregate of a correlated subquery fails only a query that reads it.
+WITH a(id, day) AS (VALUES (1, 7)), b(g, day, s) AS (VALUES (1, 7, '5'), (1, 7, 'n/a'))
+SELECT n, longest FROM a, LATERAL (
+  SELECT count(*) n, max(10 / length(s)) longest, sum(CAST(s AS integer)) total, min(x) lowest
+  FROM (SELECT s, CAST(s AS bigint) x FROM b WHERE g = a.id AND b.day = a.day));
+--> extension bigint, bigint | [[2, 10]]
+WITH a(id, day) AS (VALUES (1, 7)), b(g, day, s) AS (VALUES (1, 7, '5'), (1, 7, 'n/a'))
+SELECT lowest FROM a, LATERAL (
+  SELECT count(*) n, min(y) lowest FROM (SELECT x + 1 y FROM (SELECT CAST(s AS bigint) x FROM b WHERE g = a.id AND b.day = a.day)));
+--> fails INVALID_VALUE: n/a
+WITH a(id, day) AS (VALUES (1, 7)), b(g, day, s) AS (VALUES (1, 7, '5'), (1, 7, 'n/a'))
+SELECT n FROM a, LATERAL (SELECT count(*) n, sum(10 / g) total FROM b WHERE g = a.id AND b.day = a.day AND CAST(s AS integer) > 0);
+--> fails INVALID_VALUE: n/a

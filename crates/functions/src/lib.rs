@@ -22,6 +22,7 @@ mod only_row;
 pub mod ops;
 pub mod partition;
 pub mod registry;
+mod same_type;
 mod session;
 mod sketch;
 pub mod tagged_text;

@@ -3,18 +3,15 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::AsArray;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::Int64Type;
 use datafusion::common::Result;
 use datafusion::common::utils::take_function_args;
-use datafusion::logical_expr::{
-    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
-};
+use datafusion::logical_expr::{ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF};
 
-use crate::Registry;
 use crate::error::invalid_value;
+use crate::{Registry, same_type};
 
-static ONLY_ROW: LazyLock<Arc<ScalarUDF>> =
-    LazyLock::new(|| Arc::new(ScalarUDF::from(OnlyRow(Signature::any(2, Volatility::Immutable)))));
+static ONLY_ROW: LazyLock<Arc<ScalarUDF>> = LazyLock::new(|| same_type::function("only_row", 2, check_rows));
 
 pub fn register(registry: &mut Registry) {
     registry.scalar_udfs.push(Arc::clone(&ONLY_ROW));
@@ -25,27 +22,10 @@ pub fn only_row(value: Expr, rows: Expr) -> Expr {
     ONLY_ROW.call(vec![value, rows])
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct OnlyRow(Signature);
-
-impl ScalarUDFImpl for OnlyRow {
-    fn name(&self) -> &str {
-        "only_row"
+fn check_rows(call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+    let [value, rows] = take_function_args(ONLY_ROW.name(), call.args)?;
+    if arrow::compute::max(rows.into_array(call.number_rows)?.as_primitive::<Int64Type>()) > Some(1) {
+        return Err(invalid_value("a scalar subquery gave more than one row"));
     }
-
-    fn signature(&self) -> &Signature {
-        &self.0
-    }
-
-    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
-        Ok(types[0].clone())
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let [value, rows] = take_function_args(self.name(), call.args)?;
-        if arrow::compute::max(rows.into_array(call.number_rows)?.as_primitive::<Int64Type>()) > Some(1) {
-            return Err(invalid_value("a scalar subquery gave more than one row"));
-        }
-        Ok(value)
-    }
+    Ok(value)
 }

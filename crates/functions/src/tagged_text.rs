@@ -12,19 +12,16 @@ use arrow::datatypes::DataType;
 use data_encoding::HEXLOWER;
 use datafusion::common::Result;
 use datafusion::common::utils::take_function_args;
-use datafusion::logical_expr::{
-    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
-};
+use datafusion::logical_expr::{ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF};
 
-use crate::Registry;
+use crate::{Registry, same_type};
 
 /// It sorts before all other characters.
 const TAG_START: char = '\0';
 /// A noncharacter, which Unicode reserves for a program's internal use.
 const TAG_END: char = '\u{FDD0}';
 
-static UNTAGGED: LazyLock<Arc<ScalarUDF>> =
-    LazyLock::new(|| Arc::new(ScalarUDF::from(Untagged(Signature::any(1, Volatility::Immutable)))));
+static UNTAGGED: LazyLock<Arc<ScalarUDF>> = LazyLock::new(|| same_type::function("$untagged", 1, remove_tags));
 
 pub(crate) fn register(registry: &mut Registry) {
     registry.scalar_udfs.push(Arc::clone(&UNTAGGED));
@@ -48,32 +45,15 @@ fn without_tag(text: &str) -> Option<&str> {
     (tagged(&HEXLOWER.decode(hex.as_bytes()).ok()?) == text).then_some(replaced)
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct Untagged(Signature);
-
-impl ScalarUDFImpl for Untagged {
-    fn name(&self) -> &str {
-        "$untagged"
+fn remove_tags(call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+    let [value] = take_function_args(UNTAGGED.name(), call.args)?;
+    let views = cast(&value.to_array(call.number_rows)?, &DataType::Utf8View)?;
+    let texts = || views.as_string_view().iter();
+    if !texts().flatten().any(|text| text.ends_with(TAG_END)) {
+        return Ok(value);
     }
-
-    fn signature(&self) -> &Signature {
-        &self.0
-    }
-
-    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
-        Ok(types[0].clone())
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let [value] = take_function_args(self.name(), call.args)?;
-        let views = cast(&value.to_array(call.number_rows)?, &DataType::Utf8View)?;
-        let texts = || views.as_string_view().iter();
-        if !texts().flatten().any(|text| text.ends_with(TAG_END)) {
-            return Ok(value);
-        }
-        let shown: StringViewArray = texts().map(|text| text.and_then(without_tag).or(text)).collect();
-        Ok(cast(&shown, &value.data_type())?.into())
-    }
+    let shown: StringViewArray = texts().map(|text| text.and_then(without_tag).or(text)).collect();
+    Ok(cast(&shown, &value.data_type())?.into())
 }
 
 #[test]

@@ -48,11 +48,6 @@ pub fn true_on_failure(condition: Expr) -> Result<Expr> {
     Ok(call_kernel(TRUE_ON_FAILURE, vec![closure.into()], Type::Boolean, &Context::default())?.expr)
 }
 
-/// Whether the value fails.
-pub fn fails(value: Expr) -> Result<Expr> {
-    Ok(try_(Typed::new(value.is_null(), Type::Boolean), &Context::default())?.expr.is_null())
-}
-
 fn run(call: &Invocation) -> Result<ArrayRef> {
     let body = call.lambda(0)?;
     // To draw again after a failure would favour the draws that succeed.

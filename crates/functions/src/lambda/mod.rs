@@ -12,9 +12,9 @@ mod encoding;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-pub use attempt::{fails, null_on_failure, true_on_failure, try_};
+pub use attempt::{null_on_failure, true_on_failure, try_};
 pub use callable::Callable;
-pub use carried::{failure_of, unless_failed};
+pub use carried::{fails, failure_of, unless_failed};
 pub use closure::Closure;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::{Lambda as LambdaExpr, LambdaVariable};

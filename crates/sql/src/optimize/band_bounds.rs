@@ -11,7 +11,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq};
 use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Expr, Join, LogicalPlan, lit, when};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, lit, when};
 use holdfast_functions::failure::is_risky;
 use holdfast_functions::lambda::fails;
 
@@ -48,7 +48,11 @@ pub fn compute_beforehand(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>>
                 }
                 let mut wanted = Vec::from_iter(guards[side].clone());
                 if is_risky(value) {
-                    let failed = wanted.iter().cloned().fold(fails(value.as_ref().clone())?, Expr::and);
+                    let data_type = value.get_type(sides[side].schema())?;
+                    let Some(failed) = fails(value.as_ref().clone(), &data_type)? else {
+                        return Ok(Transformed::no(plan));
+                    };
+                    let failed = wanted.iter().cloned().fold(failed, Expr::and);
                     wanted.push(!failures.push_mut(flags.column(side, failed)).clone());
                 }
                 if let Some(wanted) = conjunction(wanted) {
@@ -96,7 +100,7 @@ impl Computed {
         let all = &mut self.of_sides[side];
         let known = all.iter().find(|(_, other)| *other == value).map(|(name, _)| name.clone());
         Expr::Column(known.unwrap_or_else(|| {
-            let name = Column::new_unqualified(format!("{} {side}.{}", self.name, all.len()));
+            let name = Column::new_unqualified(format!("__{}_{side}_{}", self.name, all.len()));
             all.push_mut((name, value)).0.clone()
         }))
     }

@@ -1,7 +1,8 @@
 //! What a scalar subquery aggregates must not fail for a row that no outer row matches.
 //!
 //! Its correlated conditions are lifted into a join, so it is grouped for every key. A row's failure is therefore kept as a
-//! value, which its group carries through the join, and is raised only for an outer row that has that group.
+//! value, which its group carries through the join, and is raised only for an outer row that has that group. Each aggregate has its
+//! own, so one that nothing reads fails no query.
 //!
 //! ```text
 //! Aggregate: max(10 / k)      Aggregate: max(IF(failure IS NULL, 10 / k)), min(failure)
@@ -10,16 +11,17 @@
 //!                                   Scan b
 //! ```
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, Filter, LogicalPlan, when};
+use datafusion::logical_expr::{Aggregate, Case, Expr, ExprSchemable, Filter, LogicalPlan, when};
 use holdfast_functions::failure::is_risky;
 use holdfast_functions::lambda::failure_of;
 use holdfast_functions::{Type, Typed};
+use itertools::Itertools;
 
 use super::deferred::{fails_by_its_row, may_wait};
 use super::outer::Correlation;
@@ -27,41 +29,63 @@ use super::single_row::aggregate_call;
 use crate::optimize::early_check;
 use crate::plan::{ColumnIds, build};
 
-/// A plan, and the column with each row's first failure, if it can have one.
+/// A plan, and its columns that hold failures.
 struct Carrying {
     plan: LogicalPlan,
-    failure: Option<Column>,
+    /// Those of its conditions, which count whatever is read of a row.
+    of_rows: Vec<Column>,
+    /// Each with a column whose value it has spoilt.
+    of_values: Vec<(Column, Column)>,
 }
 
-/// Gives the aggregate under new names, and its last column, which has the failure. `None` if nothing beneath it needs that.
+/// Gives the aggregate under new names, with further columns. For each of its own it also gives the one with its failure, if
+/// it can have one. `None` if none can.
 pub fn carry_failures(
     aggregate: &Aggregate,
     correlation: &Correlation,
     ids: &mut ColumnIds,
-) -> Result<Option<(Aggregate, Column)>> {
+) -> Result<Option<(Aggregate, Vec<Option<Column>>)>> {
     if !correlation.is_in_plan(&aggregate.input)? {
         return Ok(None);
     }
     let read = aggregate.aggr_expr.iter().flat_map(Expr::column_refs).collect();
-    let (mut rows, mut functions) = (of_plan(&aggregate.input, &read, correlation, ids)?, Vec::new());
+    let mut rows = of_plan(&aggregate.input, &read, correlation, ids)?;
+    let (mut functions, mut causes) = (Vec::new(), Vec::new());
     for (function, name) in aggregate.aggr_expr.iter().zip(aggregate.schema.columns()) {
+        let failures = causes.push_mut([rows.of_rows.clone(), rows.failures_beneath(function)].concat());
         let mut function = function.clone().unalias();
         let mut filter = None;
         if let Expr::AggregateFunction(call) = &mut function
             && let Some(own) = call.params.filter.take()
         {
-            filter = Some(rows.guard(*own, None, ids)?);
+            filter = Some(rows.guard(*own, None, failures, ids)?);
         }
-        function = function.map_children(|arg| rows.guard(arg, filter.as_ref(), ids).map(Transformed::yes)).data()?;
+        let guard = |arg| rows.guard(arg, filter.as_ref(), failures, ids).map(Transformed::yes);
+        function = function.map_children(guard).data()?;
         if let Expr::AggregateFunction(call) = &mut function {
             call.params.filter = filter.map(Box::new);
         }
         functions.push(build::named(function, ids.fresh(&name.name)));
     }
-    let Some(of_row) = rows.failure else { return Ok(None) };
-    let failure = ids.fresh("failure");
-    functions.push(build::named(aggregate_call("min", of_row.into())?, failure.clone()));
-    Ok(Some((Aggregate::try_new(Arc::new(rows.plan), Vec::new(), functions)?, failure)))
+    let mut of_groups = HashMap::new();
+    for failures in causes.iter().unique() {
+        let Some(first) = first_of(failures) else { continue };
+        let name = of_groups.entry(failures).or_insert(ids.fresh("failure"));
+        functions.push(build::named(aggregate_call("min", first)?, name.clone()));
+    }
+    if of_groups.is_empty() {
+        return Ok(None);
+    }
+    let failures = causes.iter().map(|it| of_groups.get(it).cloned()).collect();
+    Ok(Some((Aggregate::try_new(Arc::new(rows.plan), Vec::new(), functions)?, failures)))
+}
+
+/// The first that is not NULL.
+fn first_of(failures: &[Column]) -> Option<Expr> {
+    let (last, earlier) = failures.split_last()?;
+    let arm = |it: &Column| (Box::new(Expr::from(it.clone()).is_not_null()), Box::new(it.clone().into()));
+    let choice = Case::new(None, earlier.iter().map(arm).collect(), Some(Box::new(last.clone().into())));
+    Some(if earlier.is_empty() { last.clone().into() } else { Expr::Case(choice) })
 }
 
 /// Only projections may lie above the condition, since any other operator could drop a row that has failed.
@@ -73,20 +97,26 @@ fn of_plan(
     ids: &mut ColumnIds,
 ) -> Result<Carrying> {
     match plan {
-        _ if !correlation.is_in_plan(plan)? => Ok(Carrying { plan: plan.clone(), failure: None }),
+        _ if !correlation.is_in_plan(plan)? => Ok(Carrying::new(plan.clone())),
         LogicalPlan::Filter(filter) => of_filter(filter, ids),
         LogicalPlan::Projection(projection) => {
             let items = Vec::from_iter(projection.schema.columns().into_iter().zip(&projection.expr));
             let below = items.iter().filter(|(name, _)| read.contains(name)).flat_map(|(_, expr)| expr.column_refs());
-            let (mut rows, mut computed) =
-                (of_plan(&projection.input, &below.collect(), correlation, ids)?, Vec::new());
+            let mut rows = of_plan(&projection.input, &below.collect(), correlation, ids)?;
+            let (mut computed, mut of_values) = (Vec::new(), Vec::new());
             for (name, expr) in &items {
-                let expr = (*expr).clone().unalias();
-                computed.push((name.clone(), if read.contains(name) { rows.guard(expr, None, ids)? } else { expr }));
+                let mut expr = (*expr).clone().unalias();
+                if read.contains(name) {
+                    let mut failures = rows.failures_beneath(&expr);
+                    expr = rows.guard(expr, None, &mut failures, ids)?;
+                    of_values.extend(failures.into_iter().map(|failure| (failure, name.clone())));
+                }
+                computed.push((name.clone(), expr));
             }
-            Ok(Carrying { plan: build::project(rows.plan, Vec::from_iter(rows.failure.clone()), computed)?, ..rows })
+            let kept = rows.of_rows.iter().chain(of_values.iter().map(|(failure, _)| failure)).unique().cloned();
+            Ok(Carrying { plan: build::project(rows.plan, kept.collect(), computed)?, of_values, ..rows })
         }
-        _ => Ok(Carrying { plan: plan.clone(), failure: None }),
+        _ => Ok(Carrying::new(plan.clone())),
     }
 }
 
@@ -97,37 +127,53 @@ fn of_filter(filter: &Filter, ids: &mut ColumnIds) -> Result<Carrying> {
         waiting.extend(passes.is_some().then_some(condition));
         conditions.push(passes.unwrap_or_else(|| condition.clone()));
     }
-    let mut rows =
-        Carrying { plan: build::filter(filter.input.as_ref().clone(), conjunction(conditions))?, failure: None };
+    let mut rows = Carrying::new(build::filter(filter.input.as_ref().clone(), conjunction(conditions))?);
     for condition in waiting {
-        rows.add(failure_of(Typed::new(condition.clone(), Type::Boolean))?, ids)?;
+        let failure = rows.add(failure_of(Typed::new(condition.clone(), Type::Boolean))?, ids)?;
+        rows.of_rows.push(failure);
     }
     Ok(rows)
 }
 
 impl Carrying {
-    /// The same value, but NULL in a row that has failed. Only the rows that pass `filter` can fail by it.
-    fn guard(&mut self, value: Expr, filter: Option<&Expr>, ids: &mut ColumnIds) -> Result<Expr> {
+    fn new(plan: LogicalPlan) -> Self {
+        Self { plan, of_rows: Vec::new(), of_values: Vec::new() }
+    }
+
+    /// Those of the columns that it reads.
+    fn failures_beneath(&self, expr: &Expr) -> Vec<Column> {
+        let read = expr.column_refs();
+        let spoilt = self.of_values.iter().filter(|(_, value)| read.contains(value));
+        spoilt.map(|(failure, _)| failure).unique().cloned().collect()
+    }
+
+    /// The same value, but NULL in a row in which it fails. It then adds a column to `failures`. Only the rows that pass
+    /// `filter` can fail by it.
+    fn guard(
+        &mut self,
+        value: Expr,
+        filter: Option<&Expr>,
+        failures: &mut Vec<Column>,
+        ids: &mut ColumnIds,
+    ) -> Result<Expr> {
         let is_fixed = !value.is_volatile() && !value.contains_outer() && !value.contains_scalar_subquery();
         if !(is_fixed && is_risky(&value) && fails_by_its_row(&value)?) {
             return Ok(value);
         }
         let data_type = value.get_type(self.plan.schema())?;
         let Some(ty) = Type::from_arrow(&data_type).filter(|it| it.to_arrow() == data_type) else { return Ok(value) };
-        let failure = failure_of(Typed::new(value.clone(), ty))?;
-        let Some(filter) = filter else { return when(self.add(failure, ids)?.is_null(), value).end() };
-        let failure = self.add(when(filter.clone(), failure).end()?, ids)?;
-        when(failure.is_null().and(filter.clone()), value).end()
+        let mut failure = failure_of(Typed::new(value.clone(), ty))?;
+        if let Some(filter) = filter {
+            failure = when(filter.clone(), failure).end()?;
+        }
+        let is_sound = Expr::from(failures.push_mut(self.add(failure, ids)?).clone()).is_null();
+        when(filter.into_iter().cloned().fold(is_sound, Expr::and), value).end()
     }
 
-    /// Gives the new column of failures.
-    fn add(&mut self, later: Expr, ids: &mut ColumnIds) -> Result<Expr> {
-        let first = match self.failure.take().map(Expr::Column) {
-            Some(earlier) => when(earlier.clone().is_null(), later).otherwise(earlier)?,
-            None => later,
-        };
-        let column = self.failure.insert(ids.fresh("failure")).clone();
-        self.plan = build::extend(std::mem::take(&mut self.plan), vec![(column.clone(), first)])?;
-        Ok(column.into())
+    /// Gives the new column.
+    fn add(&mut self, failure: Expr, ids: &mut ColumnIds) -> Result<Column> {
+        let column = ids.fresh("failure");
+        self.plan = build::extend(std::mem::take(&mut self.plan), vec![(column.clone(), failure)])?;
+        Ok(column)
     }
 }

@@ -62,14 +62,14 @@ pub fn join(left: LogicalPlan, right: &LogicalPlan, reads: Reads, ids: &mut Colu
         }
         LogicalPlan::Aggregate(aggregate) => {
             if !prefers_domain(&left, right, &correlation, reads)? {
-                let (lifted, failure) = carry_failures(aggregate, &correlation, ids)?.unzip();
+                let (lifted, failures) = carry_failures(aggregate, &correlation, ids)?.unzip();
                 let lifted = lifted.as_ref().unwrap_or(aggregate);
                 if let Some(pulled) = pull_up::through_aggregate(lifted, &correlation, ids)? {
                     let conditions = pulled.conditions.into_iter().map(|condition| correlation.as_columns(condition));
                     let sides =
                         Decorrelated { left, right: pulled.plan, conditions: conditions.collect::<Result<_>>()? };
-                    return match failure {
-                        Some(failure) => join_failing_groups(sides, lifted, (aggregate, failure), ids),
+                    return match failures {
+                        Some(failures) => join_failing_groups(sides, lifted, (aggregate, failures), ids),
                         None => join_groups(sides, aggregate, ids),
                     };
                 }
@@ -80,16 +80,18 @@ pub fn join(left: LogicalPlan, right: &LogicalPlan, reads: Reads, ids: &mut Colu
     }
 }
 
-/// Like [`join_groups`] for the groups of `lifted`. Gives each value under its name in `written`, unless its group has failed.
+/// Like [`join_groups`] for the groups of `lifted`. Gives each value under its name in `written`, unless it has failed in its group.
 fn join_failing_groups(
     sides: Decorrelated,
     lifted: &Aggregate,
-    (written, failure): (&Aggregate, Column),
+    (written, failures): (&Aggregate, Vec<Option<Column>>),
     ids: &mut ColumnIds,
 ) -> Result<LogicalPlan> {
     let kept = sides.left.schema().columns();
-    let check = |(name, value): (Column, Column)| (name, unless_failed(value.into(), failure.clone().into()));
-    let checked = written.schema.columns().into_iter().zip(lifted.schema.columns()).map(check).collect();
+    let check = |(name, value, failure): (Column, Column, Option<Column>)| {
+        (name, failure.into_iter().map(Expr::Column).fold(value.into(), unless_failed))
+    };
+    let checked = itertools::izip!(written.schema.columns(), lifted.schema.columns(), failures).map(check).collect();
     build::project(join_groups(sides, lifted, ids)?, kept, checked)
 }
 
