@@ -173,6 +173,66 @@ def test_a_forgotten_write_by_trinos_protocol_is_neither_made_again_nor_called_c
     assert client.query("SELECT n FROM w.default.t ORDER BY n").rows == [(1,), (2,)]
 
 
+@pytest.mark.parametrize("backup_has_it", [False, True])
+def test_a_made_write_by_trinos_protocol_is_not_cancelled_after_a_restore(new_cluster, tmp_path, backup_has_it):
+    cluster = new_cluster(None, coordinator={"catalog": f"w=warehouse:{tmp_path}/warehouse"}).start(1, 1)
+    headers = {"X-Trino-User": "ada"}
+
+    def hold(n: int) -> str:
+        sql = b"INSERT INTO w.default.t VALUES %d" % n
+        return cluster.client().request("POST", "/v1/statement", sql, headers=headers).json()["nextUri"]
+
+    def ask(method: str, link: str):
+        return cluster.client().request(method, "/" + link.split("/", 3)[3], headers=headers)
+
+    cluster.client().query("CREATE TABLE w.default.t (n bigint)")
+    # The second time, the write is sent to a cluster that has been restored before.
+    for n in (1, 2):
+        stop_and_back_up(cluster, backup := tmp_path / f"backup{n}")
+        cluster.start(1, 1)
+        link = first = hold(n)
+        while link:
+            link = ask("GET", link).json().get("nextUri")
+        kill_all(cluster)
+        if backup_has_it:
+            shutil.copytree(cluster.folder / "store/statements", backup / "store/statements", dirs_exist_ok=True)
+        restore_and_adopt(cluster, backup)
+        cluster.start(1, 1)
+
+        assert ask("DELETE", first).json()["error"]["code"] == "TOO_LATE_TO_CANCEL"
+        assert ask("GET", first).json()["error"]["errorName"] == "COMMIT_UNKNOWN"
+        assert ask("DELETE", unstarted := hold(9)).status == 204
+        assert ask("GET", unstarted).json()["error"]["errorName"] == "USER_CANCELED"
+    assert cluster.client().query("SELECT n FROM w.default.t ORDER BY n").rows == [(1,), (2,)]
+
+
+def test_a_reader_by_trinos_protocol_gets_no_pages_of_two_timelines(new_cluster, tables, write_table, tmp_path):
+    write_table("t", "SELECT range AS n FROM range(400000)", 5_000)
+    cluster = new_cluster(tables, coordinator={"split_bytes": "16KiB", "single_task_bytes": 0}).start(1, 0)
+    headers = {"X-Trino-User": "ada"}
+
+    def documents(link: str):
+        while link:
+            yield (answer := cluster.client().request("GET", "/" + link.split("/", 3)[3], headers=headers).json())
+            link = answer.get("nextUri")
+
+    def numbers(link: str) -> list[int]:
+        return [n for answer in documents(link) for [n] in answer.get("data", [])]
+
+    first = cluster.client().request("POST", "/v1/statement", b"TABLE t", headers=headers).json()["nextUri"]
+    stop_and_back_up(cluster, tmp_path / "backup")
+    cluster.start(1, 2)
+    second = next(answer for answer in documents(first) if answer.get("data"))["nextUri"]
+    assert numbers(second)
+    kill_all(cluster)
+    restore_and_adopt(cluster, tmp_path / "backup")
+    cluster.start(1, 2)
+
+    (refusal,) = documents(second)
+    assert refusal["error"]["errorName"] == "OUTPUT_LOST" and "data" not in refusal
+    assert sorted(numbers(first)) == list(range(400_000))
+
+
 def test_adopting_again_finds_what_reached_the_store_after_the_first_time(new_cluster, tables, tmp_path):
     cluster = new_cluster(tables, coordinator={"sweep_seconds": 1}).start(1, 1)
     cluster.client().query("SELECT 6", id="early")

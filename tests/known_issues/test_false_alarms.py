@@ -34,3 +34,12 @@ def test_a_rename_that_the_list_of_columns_was_prepared_for_hides_nothing(cluste
         list_columns("id", "city")
         wait_until(lambda: outcome(bob, "TABLE w.default.listing_2") == "PERMISSION_DENIED", "the edit")
     assert outcome(bob, "TABLE w.default.t") == [(1, "Oslo")]
+
+
+@BUG
+def test_two_columns_can_change_places(start):  # noqa: F811
+    read_after = start()
+    with scene():
+        assert read_after(f"CREATE TABLE people AS {WIDE}") == [(1,)]
+    swapped = "CREATE TABLE people AS SELECT 1 id, 'eu' region, 'a@b' email"
+    assert read_after("DROP TABLE people", swapped) == [(1,)]

@@ -109,9 +109,12 @@ struct Evidence<'a> {
 }
 
 impl Lineage {
-    /// Of a table that is seen for the first time. Only what its earlier schemas prove counts.
+    /// Of a table that is seen for the first time. Only the former names that its earlier schemas prove count. The
+    /// positions of its columns are taken to be those that its rules and views were written for.
     pub fn of(pinned: &dyn TableProvider, concerns: Concerns) -> Self {
-        Self::default().through_schemas(pinned, false, concerns)
+        let mut lineage = Self::default().through_schemas(pinned, false, concerns);
+        lineage.columns.iter_mut().for_each(|column| column.has_moved = false);
+        lineage
     }
 
     /// Of the same table, as it has now been pinned.

@@ -83,6 +83,8 @@ impl Rules {
         let groups = self.groups.iter().filter(|rule| {
             rule.members.contains(&user.name) || user.groups.iter().flatten().any(|it| *it == rule.name)
         });
+        // Whoever's groups are not known may be in any one. Such a group takes away, and gives nothing.
+        let possible = self.groups.iter().filter(|_| user.groups.is_none());
         let mut limits = Limits {
             result_bytes: Some(DEFAULT_RESULT_BYTES),
             unread_bytes: Some(DEFAULT_UNREAD_BYTES),
@@ -90,8 +92,9 @@ impl Rules {
         };
         for (_, field, _) in PROPERTIES {
             let of = |rule: &Rule| *field(&mut rule.limits.clone());
-            let set = own.and_then(of).or(groups.clone().filter_map(of).max()).or(of(&self.default));
-            *field(&mut limits) = set.or(*field(&mut limits));
+            let otherwise = of(&self.default).or(*field(&mut limits));
+            let otherwise = possible.clone().filter_map(of).chain(otherwise).min();
+            *field(&mut limits) = own.and_then(of).or(groups.clone().filter_map(of).max()).or(otherwise);
         }
         for (name, value) in session {
             if limits_planning(name, value)? {
@@ -102,7 +105,9 @@ impl Rules {
             let limit = field(&mut limits);
             *limit = Some(limit.filter(|_| name != UNREAD).map_or(asked, |limit| limit.min(asked)));
         }
-        let of_user = (format!("user {}", user.name), own.and_then(|rule| rule.at_once).or(self.default.at_once));
+        // To count the queries in a possible group's account would take the places of its members.
+        let at_once = possible.chain([&self.default]).filter_map(|rule| rule.at_once).min();
+        let of_user = (format!("user {}", user.name), own.and_then(|rule| rule.at_once).or(at_once));
         let accounts = groups.map(|rule| (format!("group {}", rule.name), rule.at_once)).chain([of_user]);
         limits.concurrency =
             accounts.filter_map(|(account, at_once)| Some(Concurrency { account, queries: at_once? })).collect();
@@ -197,6 +202,27 @@ mod tests {
         assert_eq!((anns.result_bytes, anns.unread_bytes), (Some(1 << 50), Some(2 << 30)));
         let at_once = Vec::from_iter(anns.concurrency.iter().map(|it| (it.account.as_str(), it.queries)));
         assert_eq!(at_once, [("group etl", 8), ("user ann", 5)]);
+    }
+
+    #[test]
+    fn a_group_that_a_user_may_be_in_takes_away_and_gives_nothing() {
+        let file = r#"
+            default = { query_max_run_time = "10m" }
+            group = [
+                { name = "guests", query_max_cpu_time = "1s", queries_at_once = 2 },
+                { name = "etl", users = ["bob"], query_max_cpu_time = "2s", query_max_run_time = "1d" },
+            ]
+            user = [{ name = "ann", query_max_cpu_time = "3s", queries_at_once = 9 }]
+        "#;
+        let of = |name: &str, groups| {
+            let user = User { groups, ..User::named(name) };
+            let limits = Rules::parse(file).unwrap().limits(&user, &BTreeMap::new()).unwrap();
+            (limits.cpu_ms, limits.run_ms.unwrap(), Vec::from_iter(limits.concurrency.iter().map(|it| it.queries)))
+        };
+        assert_eq!(of("cat", Some(Vec::new())), (None, 600_000, vec![]));
+        assert_eq!(of("cat", None), (Some(1000), 600_000, vec![2]));
+        assert_eq!(of("bob", None), (Some(2000), 86_400_000, vec![2]));
+        assert_eq!(of("ann", None), (Some(3000), 600_000, vec![9]));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::outcome::Outcome;
-use super::session::{IN_MILLISECONDS, Session};
+use super::session::Session;
 use super::stats::Stats;
 use super::types;
 use crate::json::{Spelling, type_of, write_rows};
@@ -30,6 +30,8 @@ pub struct Document {
     #[serde(skip)]
     statement_url: String,
     #[serde(skip)]
+    query_string: String,
+    #[serde(skip)]
     knows_precisions: bool,
 }
 
@@ -42,7 +44,14 @@ impl Document {
         let fields = json!({ "id": query, "infoUri": format!("{base_url}/#/queries/{query}"), "warnings": warnings });
         let statement_url = format!("{base_url}/v1/statement/{query}");
         let stats = Stats::new(QueryState::Complete, &QueryStats::default(), 0, 0);
-        Self { fields, stats, data: Bytes::new(), statement_url, knows_precisions }
+        Self {
+            fields,
+            stats,
+            data: Bytes::new(),
+            statement_url,
+            query_string: session.query_string(),
+            knows_precisions,
+        }
     }
 
     pub fn progress(self, state: QueryState, stats: &QueryStats, workers: usize, elapsed_ms: u64) -> Self {
@@ -67,8 +76,7 @@ impl Document {
     }
 
     fn followed_by(mut self, path: &str) -> Self {
-        let query = if self.knows_precisions { String::new() } else { format!("?{IN_MILLISECONDS}") };
-        self.fields["nextUri"] = format!("{}/{path}{query}", self.statement_url).into();
+        self.fields["nextUri"] = format!("{}/{path}{}", self.statement_url, self.query_string).into();
         if self.stats.state == "FINISHED" {
             self.stats.state = "RUNNING";
         }

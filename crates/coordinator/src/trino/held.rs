@@ -50,6 +50,12 @@ pub struct Held {
     pub timeline: Timeline,
 }
 
+pub fn sent_on_another_timeline() -> QueryError {
+    let message = "the statement was sent before this cluster was restored or copied. If it is a write, it may have been \
+                   made; only its table can tell";
+    QueryError::new(ErrorCode::CommitUnknown, message)
+}
+
 impl Held {
     pub fn for_audit<'a>(&'a self, id: &'a QueryId) -> Statement<'a> {
         let Self { user, origin, rights, submission: Submission { sql, catalog, schema, .. }, sent_at_us, .. } = self;
@@ -169,9 +175,7 @@ impl HeldWrites {
             (Some(Kept::Waiting(statement) | Kept::Withdrawn { statement, .. }), _)
                 if statement.timeline != self.1.timeline()? && writes(&statement.submission.sql) =>
             {
-                let message = "the write was sent before this cluster was restored or copied, and may have been made; \
-                               only its table can tell";
-                Some(Kept::Withdrawn { statement, error: QueryError::new(ErrorCode::CommitUnknown, message) })
+                Some(Kept::Withdrawn { statement, error: sent_on_another_timeline() })
             }
             (Some(Kept::Waiting(statement)), Some(Withdrawal { error, .. })) => {
                 Some(Kept::Withdrawn { statement, error })

@@ -15,8 +15,8 @@ pub async fn kill_query(service: &Service, user: &User, id: &QueryId) -> Result<
         Err(error) if error.code == ErrorCode::NotFound && find_held(service, user, id).await?.is_some() => {
             match withdraw(service, user, id, not_started()).await? {
                 Fate::Accepted(_) => service.cancel(user, id).await?,
-                Fate::NeverStarts(_) => return Ok(()),
-                Fate::Unsettled => return Err(too_late()),
+                Fate::NeverStarts(error) if error.code != ErrorCode::CommitUnknown => return Ok(()),
+                Fate::NeverStarts(_) | Fate::Unsettled => return Err(too_late()),
             }
         }
         status => status?,

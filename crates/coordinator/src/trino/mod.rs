@@ -1,6 +1,6 @@
 //! Trino's client protocol, over the same durable pages as ours. docs/trino.md says what was tried with it.
 //!
-//! A `nextUri` names a query and a page and nothing else, so any coordinator can answer it, any number of times.
+//! A `nextUri` names a query, a page and the cluster's timeline, so any coordinator can answer it, any number of times.
 //! Trino's clients retry little (Python's for under a second) and never elsewhere. So trouble that will pass is never
 //! reported at a link: they get a document without rows that points at the same page again.
 
@@ -30,7 +30,7 @@ use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use holdfast_net::clock::wall_us;
 use holdfast_net::{ApiError, Paid, TextBody, User};
-use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryLog, QueryState, QueryStats, keys};
+use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryLog, QueryState, QueryStats, Timeline, keys};
 use holdfast_retry::Backoff;
 use holdfast_shuffle::Page;
 use holdfast_sql::statement::session::is_analyze;
@@ -40,6 +40,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use self::ahead::EncodedAhead;
 use self::document::Document;
 pub use self::held::HeldWrites;
+use self::held::sent_on_another_timeline;
 pub use self::held_quota::HeldQuota;
 use self::outcome::Outcome;
 pub use self::retry_queue::RetryQueues;
@@ -84,7 +85,7 @@ async fn info() -> Json<Value> {
 /// A query does not need its client, so there is nothing to keep alive.
 async fn heartbeat(_: User) {}
 
-async fn start(State(service): State<Service>, session: Session, body: Result<TextBody, ApiError>) -> Response {
+async fn start(State(service): State<Service>, mut session: Session, body: Result<TextBody, ApiError>) -> Response {
     let id = keys::statement_id(wall_us(), service.number_for_id());
     let text = match body {
         Ok(TextBody(text)) => text,
@@ -92,8 +93,11 @@ async fn start(State(service): State<Service>, session: Session, body: Result<Te
             return service.audit.unread(&service.ledger, &session.sender, id.as_str(), refusal).await.into_response();
         }
     };
+    let started = statement::start(&service, &session, &id, text).await;
+    // It is known once a statement has been accepted or held.
+    session.timeline = service.ledger.timeline().unwrap_or_default();
     let document = Document::new(&session, &id);
-    match statement::start(&service, &session, &id, text).await {
+    match started {
         Ok(Started::Query(status)) => {
             with_status(Document::new(&session, &status.id), &status).continued_at(0).into_response()
         }
@@ -117,7 +121,8 @@ async fn start_held(
     Path(id): Path<QueryId>,
 ) -> Result<Document, ApiError> {
     let document = Document::new(&session, &id);
-    Ok(match statement::start_held(&service, &session.sender, &id).await {
+    let fate = statement::start_held(&service, &session.sender, &id).await;
+    Ok(match fate.and_then(|fate| if_sent_on(session.timeline, fate, &service)) {
         Ok(Fate::Accepted(status)) => with_status(document, &status).continued_at(0),
         Ok(Fate::NeverStarts(error)) => document.failed(&error),
         // Neither says what became of the write.
@@ -126,6 +131,16 @@ async fn start_held(
             sleep(BACKOFF.pauses().draw()).await;
             document.followed_by_start()
         }
+    })
+}
+
+/// That a backup lacks a statement does not show that it never started.
+fn if_sent_on(timeline: Timeline, fate: Fate, service: &Service) -> Result<Fate, QueryError> {
+    Ok(match fate {
+        Fate::NeverStarts(error) if error.code == ErrorCode::Cancelled && timeline != service.ledger.timeline()? => {
+            Fate::NeverStarts(sent_on_another_timeline())
+        }
+        fate => fate,
     })
 }
 
@@ -193,14 +208,24 @@ async fn query_info(
 
 async fn next(
     State(service): State<Service>,
-    session: Session,
+    mut session: Session,
     Path((id, number)): Path<(QueryId, u64)>,
 ) -> Result<Response, ApiError> {
+    let timeline = service.ledger.timeline().map_err(QueryError::from);
+    // A client that has read no page can begin on any timeline.
+    if let (0, Ok(timeline)) = (number, &timeline) {
+        session.timeline = *timeline;
+    }
     let user = session.sender.permitted()?;
     let document = || Document::new(&session, &id);
     let try_again = || document().continued_at(number);
     let deadline = Instant::now() + WAIT;
     let page = async {
+        // After a restore, a query that was live in the backup publishes other pages under the same numbers.
+        if timeline? != session.timeline {
+            let message = "the cluster has been restored or copied since the earlier pages were read";
+            return Ok(PageReply::Never(QueryError::new(ErrorCode::OutputLost, message)));
+        }
         if number == 0 {
             service.learn_from_owner(&id).await;
         }
@@ -313,7 +338,8 @@ async fn cancel(
         Err(error)
             if error.code == ErrorCode::NotFound && statement::find_held(&service, &user, &id).await?.is_some() =>
         {
-            cancel_held(State(service), user, Path(id)).await
+            let fate = withdraw(&service, &user, &id, not_started()).await?;
+            answer_to_withdrawal(fate, &service, &user, &id).await
         }
         status => answer_to_cancel(&status?),
     }
@@ -335,10 +361,25 @@ fn too_late() -> ApiError {
     ApiError::new(ErrorCode::TooLateToCancel, "it is too late to cancel: the write may take effect, or has")
 }
 
-async fn cancel_held(service: State<Service>, user: User, Path(id): Path<QueryId>) -> Result<StatusCode, ApiError> {
-    match withdraw(&service, &user, &id, not_started()).await? {
-        Fate::Accepted(_) => answer_to_cancel(&service.cancel(&user, &id).await?),
-        Fate::NeverStarts(_) => Ok(StatusCode::NO_CONTENT),
-        Fate::Unsettled => Err(too_late()),
+async fn cancel_held(
+    service: State<Service>,
+    session: Session,
+    Path(id): Path<QueryId>,
+) -> Result<StatusCode, ApiError> {
+    let user = session.sender.permitted()?;
+    let fate = withdraw(&service, user, &id, not_started()).await?;
+    answer_to_withdrawal(if_sent_on(session.timeline, fate, &service)?, &service, user, &id).await
+}
+
+async fn answer_to_withdrawal(
+    fate: Fate,
+    service: &Service,
+    user: &User,
+    id: &QueryId,
+) -> Result<StatusCode, ApiError> {
+    match fate {
+        Fate::Accepted(_) => answer_to_cancel(&service.cancel(user, id).await?),
+        Fate::NeverStarts(error) if error.code != ErrorCode::CommitUnknown => Ok(StatusCode::NO_CONTENT),
+        Fate::NeverStarts(_) | Fate::Unsettled => Err(too_late()),
     }
 }

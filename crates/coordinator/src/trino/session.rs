@@ -4,7 +4,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method};
 use holdfast_net::{ApiError, Sender};
-use holdfast_protocol::{Class, ErrorCode, QueryError};
+use holdfast_protocol::{Class, ErrorCode, QueryError, Timeline};
 use holdfast_sql::statement;
 use holdfast_sql::statement::guards::Guards;
 use holdfast_sql::statement::properties::{self, Ignored};
@@ -18,7 +18,9 @@ use crate::limits::is_limit;
 use crate::service::{Submission, parse_reuse, parse_zone};
 
 /// Clients state their capabilities only in the `POST`, so each `nextUri` repeats the one that matters.
-pub const IN_MILLISECONDS: &str = "times=ms";
+const IN_MILLISECONDS: &str = "times=ms";
+/// The other parameter of a `nextUri`. It is left out for the first timeline.
+const TIMELINE: &str = "timeline=";
 
 const MOST_WARNINGS: usize = 10;
 
@@ -29,6 +31,8 @@ pub struct Session {
     pub base_url: String,
     /// Whether the client can take times with other than three digits after the seconds.
     pub knows_precisions: bool,
+    /// That of the cluster which gave the client its link.
+    pub timeline: Timeline,
     headers: HeaderMap,
 }
 
@@ -39,11 +43,19 @@ impl FromRequestParts<Service> for Session {
         let sender = Sender::from_request_parts(parts, service).await?;
         let BaseUrl(base_url) = BaseUrl::from_request_parts(parts, service).await?;
         let capabilities = parts.headers.get("x-trino-client-capabilities").and_then(|names| names.to_str().ok());
+        let parameters = parts.uri.query().unwrap_or_default().split('&');
+        let timeline = parameters.clone().find_map(|it| it.strip_prefix(TIMELINE)?.parse().ok()).map(Timeline);
         let knows_precisions = match parts.method {
             Method::POST => capabilities.is_some_and(|names| names.contains("PARAMETRIC_DATETIME")),
-            _ => parts.uri.query() != Some(IN_MILLISECONDS),
+            _ => !parameters.clone().any(|it| it == IN_MILLISECONDS),
         };
-        Ok(Self { sender, base_url, knows_precisions, headers: parts.headers.clone() })
+        Ok(Self {
+            sender,
+            base_url,
+            knows_precisions,
+            timeline: timeline.unwrap_or_default(),
+            headers: parts.headers.clone(),
+        })
     }
 }
 
@@ -66,6 +78,14 @@ impl statement::session::Session for Session {
 }
 
 impl Session {
+    /// What ends each `nextUri`.
+    pub fn query_string(&self) -> String {
+        let times = (!self.knows_precisions).then(|| IN_MILLISECONDS.to_owned());
+        let timeline = (self.timeline != Timeline::default()).then(|| format!("{TIMELINE}{}", self.timeline.0));
+        let parameters = Vec::from_iter(times.into_iter().chain(timeline));
+        if parameters.is_empty() { String::new() } else { format!("?{}", parameters.join("&")) }
+    }
+
     pub fn submission(&self, sql: String) -> Result<Submission, QueryError> {
         let [catalog, schema] = ["x-trino-catalog", "x-trino-schema"].map(|name| self.header(name));
         let [time_zone, language] = ["x-trino-time-zone", "x-trino-language"].map(|name| self.header(name));

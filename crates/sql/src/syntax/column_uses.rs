@@ -2,6 +2,10 @@
 //!
 //! Names are not resolved, so each answer errs towards yes.
 
+use std::collections::HashSet;
+
+use itertools::Itertools;
+
 use super::ast::*;
 use super::walk::{Node, joins_using, nodes};
 
@@ -42,29 +46,76 @@ pub fn has_star(query: &Query) -> bool {
 
 /// Whether a table's columns may get other names by their positions: from a list of aliases, or in a set operation.
 pub fn renames_by_position(query: &Query) -> bool {
+    let listed = ListedCtes::of(query);
     nodes(query).into_iter().any(|node| match node {
-        Node::Query(query) => query.ctes.iter().any(|cte| !cte.alias.columns.is_empty() && gives_star(&cte.query.body)),
-        Node::Body(body @ QueryBody::SetOperation(_)) => gives_star(body),
+        Node::Query(query) => {
+            query.ctes.iter().any(|cte| !cte.alias.columns.is_empty() && listed.gives_star(&cte.query.body))
+        }
+        Node::Body(body @ QueryBody::SetOperation(_)) => listed.gives_star(body),
         Node::Relation(Relation { kind: RelationKind::Aliased(input, alias), .. }) if !alias.columns.is_empty() => {
-            match &input.kind {
-                RelationKind::Subquery(query) => gives_star(&query.body),
-                RelationKind::Unnest { .. } => false,
-                _ => true,
-            }
+            !matches!(input.kind, RelationKind::Unnest { .. }) && listed.shows_a_table(input)
         }
         Node::Expr(Expr { kind: ExprKind::Exists(_), .. }) => false,
-        Node::Expr(expr) => expr.subquery().is_some_and(|query| gives_star(&query.body)),
+        Node::Expr(expr) => expr.subquery().is_some_and(|query| listed.gives_star(&query.body)),
         node => relabels(node),
     })
 }
 
-/// Whether a `*` decides which columns come out.
-fn gives_star(body: &QueryBody) -> bool {
-    match body {
-        QueryBody::Select(select) => select.items.iter().any(|item| matches!(item, SelectItem::Wildcard(_))),
-        QueryBody::Values(_) => false,
-        QueryBody::SetOperation(operation) => gives_star(&operation.left) || gives_star(&operation.right),
-        QueryBody::Nested(query) => gives_star(&query.body),
+/// The names that mean, throughout a query, a CTE whose text lists its columns.
+struct ListedCtes<'a>(Vec<&'a str>);
+
+impl<'a> ListedCtes<'a> {
+    fn of(query: &'a Query) -> Self {
+        let definitions = nodes(query).into_iter().flat_map(|node| match node {
+            Node::Query(query) => &query.ctes[..],
+            _ => &[],
+        });
+        let definitions = definitions.map(|cte| cte.alias.name.name.as_str()).counts();
+        // A name that is read before it is defined is a table's there.
+        let (mut listed, mut read) = (Self(Vec::new()), HashSet::new());
+        for cte in &query.ctes {
+            read.extend(nodes(&cte.query).into_iter().filter_map(|node| match node {
+                Node::Relation(relation) => bare_name(relation),
+                _ => None,
+            }));
+            let name = cte.alias.name.name.as_str();
+            if definitions.get(name) == Some(&1) && !read.contains(name) && !listed.gives_star(&cte.query.body) {
+                listed.0.push(name);
+            }
+        }
+        listed
+    }
+
+    /// Whether a `*` lets a table, or a value of a row type, decide which columns come out.
+    fn gives_star(&self, body: &QueryBody) -> bool {
+        match body {
+            QueryBody::Select(select) => select.items.iter().any(|item| match item {
+                SelectItem::Wildcard(all) => {
+                    all.of.is_some() || select.from.as_ref().is_none_or(|from| self.shows_a_table(from))
+                }
+                SelectItem::Expr { .. } => false,
+            }),
+            QueryBody::Values(_) => false,
+            QueryBody::SetOperation(operation) => self.gives_star(&operation.left) || self.gives_star(&operation.right),
+            QueryBody::Nested(query) => self.gives_star(&query.body),
+        }
+    }
+
+    fn shows_a_table(&self, relation: &Relation) -> bool {
+        match &relation.kind {
+            RelationKind::Subquery(query) => self.gives_star(&query.body),
+            RelationKind::Aliased(input, _) => self.shows_a_table(input),
+            RelationKind::Join(join) => self.shows_a_table(&join.left) || self.shows_a_table(&join.right),
+            _ => bare_name(relation).is_none_or(|name| !self.0.contains(&name)),
+        }
+    }
+}
+
+/// The name of a table or a CTE, if it has only one part.
+fn bare_name(relation: &Relation) -> Option<&str> {
+    match &relation.kind {
+        RelationKind::Table(table) => table.name.0.iter().exactly_one().ok().map(|part| part.name.as_str()),
+        _ => None,
     }
 }
 

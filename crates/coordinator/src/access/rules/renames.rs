@@ -4,9 +4,10 @@ use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use holdfast_catalog::{ColumnLineage, Shift, TableName};
+use holdfast_net::matches_pattern;
 use itertools::Itertools;
 
-use super::{Right, Rights, Rule, Rules, Verdict};
+use super::{Right, Rights, Rule, Rules, Subject, Verdict};
 use crate::access::bindings::{FormerName, Grant, Past};
 
 /// dbt builds each model under its name with this added, and then renames it.
@@ -27,20 +28,20 @@ impl Rule {
     }
 
     /// Whether this rule, which decides on the former name, still holds under the present one, on which `own` decides.
-    fn follows(&self, former: &FormerName, name: &TableName, own: Option<&Rule>) -> bool {
+    /// `model` is what dbt has renamed the table to, if the former name is the one that it was built under.
+    fn follows(&self, former: &FormerName, model: Option<&TableName>, name: &TableName, own: Option<&Rule>) -> bool {
         if former.is_second {
             return self.restricts_tables() && !self.fits_table(name);
         }
-        let is_model = former.name.schema == name.schema && former.name.table == format!("{}{DBT_SUFFIX}", name.table);
         if self.depends_on_columns() {
-            return !(is_model && self.fits_table(name));
+            return !model.is_some_and(|model| self.fits_table(model));
         }
         // A rule for a whole schema was not written for one table. It has had its turn if the table is still there, and
         // yields to a rule that names the table, as when `staging.customers` becomes `crm.customers`.
         let is_named = former.name.table == name.table && own.is_some_and(|own| !own.table.fits_all());
         let is_still_there = former.name.schema == name.schema && self.fits_table(name);
         let yields = self.table.fits_all() && (is_still_there || is_named);
-        self.restricts_tables() && !(is_model || former.is_inherited || yields)
+        self.restricts_tables() && !(model.is_some() || former.is_inherited || yields)
     }
 
     fn grant(&self) -> Grant {
@@ -50,8 +51,12 @@ impl Rule {
 
     /// Whether it may be the rule that `earlier` tells of, in a new place. `all` are those that it is one of.
     fn is_moved_from(&self, earlier: &Grant, mut all: impl Iterator<Item = Grant>) -> bool {
-        let audience = self.grant().audience;
-        (audience == earlier.audience || audience.iter().any(|it| earlier.audience.contains(it)))
+        let Subject { user, groups } = &*self.subject;
+        // That one allowed this very user. To have some other user in common is not enough.
+        let has_user = |it: &String| groups.iter().flatten().chain([user]).any(|name| matches_pattern(it, name));
+        (self.grant().audience == earlier.audience
+            || earlier.audience.is_empty()
+            || earlier.audience.iter().any(has_user))
             && all.all(|grant| grant.place != earlier.place)
     }
 
@@ -153,7 +158,7 @@ impl Rules {
 impl Rights {
     /// Adds the rules for the table's former names to `verdict`, which is on its present ones.
     pub fn with_former_names<'a>(&'a self, verdict: Verdict<'a>, name: &TableName, past: &Past) -> Verdict<'a> {
-        let following = past.former_names.iter().flat_map(|former| self.following(former, name));
+        let following = past.former_names.iter().flat_map(|former| self.following(former, name, past));
         Verdict(verdict.0.into_iter().chain(following).collect())
     }
 
@@ -161,7 +166,7 @@ impl Rights {
     pub fn losses(&self, name: &TableName, past: &Past) -> Vec<String> {
         let Some(own) = self.verdict(|rule| rule.fits_table(name)) else { return Vec::new() };
         let is_new = |rule: &&Rule| !own.0.iter().any(|own| std::ptr::eq(*own, *rule));
-        let former = past.former_names.iter().filter(|former| self.following(former, name).iter().any(is_new));
+        let former = past.former_names.iter().filter(|former| self.following(former, name, past).iter().any(is_new));
         let of_table = |FormerName { name: former @ TableName { schema, table, .. }, .. }: &FormerName| {
             let remedy = format!("add renamed_from = ['{schema}.{table}'] to the rule for its present name");
             format!("it is under the rule for its former name {former}; to end that, {remedy}")
@@ -175,8 +180,8 @@ impl Rights {
         losses
     }
 
-    fn following(&self, former: &FormerName, name: &TableName) -> Vec<&Rule> {
-        let mut rules = Vec::new();
+    fn following(&self, former: &FormerName, name: &TableName, past: &Past) -> Vec<&Rule> {
+        let (mut rules, model) = (Vec::new(), model_built_as(&former.name, name, past));
         for candidates in &self.0 {
             let deciding = |name| {
                 let fitting = candidates.iter().filter(move |it| it.rule.fits_table(name));
@@ -184,13 +189,13 @@ impl Rights {
             };
             let own = deciding(name).last();
             if !own.is_some_and(|rule| rule.accepts(&former.name)) {
-                rules.extend(deciding(&former.name).filter(|rule| rule.follows(former, name, own)));
+                rules.extend(deciding(&former.name).filter(|rule| rule.follows(former, model, name, own)));
             }
-            // What no rule opened stays closed in a schema that is open as a whole. A rule that names a table is for
-            // whichever has that name, as after each swap of a rebuilt one.
-            let is_closed = |twin| {
+            // What no rule opened, or only one for all schemas, is no more open in a schema that is open as a whole. A rule
+            // that names a table is for whichever has that name, as after each swap of a rebuilt one.
+            let first_for = |twin| {
                 let first = candidates.iter().find(|it| it.is_certain && it.rule.fits_table(twin));
-                first.is_none_or(|it| it.rule.allow.is_empty() && !it.rule.restricts_tables())
+                first.map_or(&*DENIES_ALL, |it| &it.rule)
             };
             let is_moved =
                 !former.is_second && former.name.catalog == name.catalog && former.name.schema != name.schema;
@@ -198,12 +203,26 @@ impl Rights {
                 let came_along = |earlier| rule.is_moved_from(earlier, candidates.iter().map(|it| it.rule.grant()));
                 rule.table.fits_all() && !rule.accepts(&former.name) && !former.grants.iter().any(came_along)
             });
-            if is_moved && opens_schema && !former.is_inherited && former.twins.iter().all(is_closed) {
-                rules.push(&DENIES_ALL);
+            let general = former.twins.iter().map(first_for);
+            if is_moved
+                && opens_schema
+                && model.is_none()
+                && !former.is_inherited
+                && general.clone().all(|rule| !rule.restricts_tables())
+            {
+                let takes = |rule: &&Rule| own.is_some_and(|own| own.allow.iter().any(|right| !rule.allows(*right)));
+                rules.extend(general.max_by_key(|rule| rule.allow.len()).filter(takes));
             }
         }
         rules
     }
+}
+
+/// The name that dbt gave the table after building it as `former`. The table may have been renamed again since.
+fn model_built_as<'a>(former: &TableName, name: &'a TableName, past: &'a Past) -> Option<&'a TableName> {
+    let model = former.table.strip_suffix(DBT_SUFFIX)?;
+    let earlier = past.former_names.iter().filter(|it| !it.is_inherited && !it.is_second).map(|it| &it.name);
+    std::iter::once(name).chain(earlier).find(|it| it.schema == former.schema && it.table == model)
 }
 
 impl Verdict<'_> {

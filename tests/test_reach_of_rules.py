@@ -1,0 +1,113 @@
+"""How far a rule follows a table that is moved, or the columns beneath a view."""
+
+import pytest
+
+from harness.known_issues import outcome
+
+DENIED = "PERMISSION_DENIED"
+
+
+@pytest.fixture
+def start(cluster_with_users, security, tmp_path):
+    def start(rules: str, *statements: str):
+        (tmp_path / "access.toml").write_text(f"rule = [{rules}]")
+        settings = {"access": tmp_path / "access.toml", "catalog": f"w=warehouse:{tmp_path}/w"}
+        cluster = cluster_with_users(coordinator=settings)
+        root, bob = (cluster.client(token=security.tokens[name], patience=60) for name in ("root", "bob"))
+        for sql in statements:
+            root.query(sql, catalog="w")
+        return lambda sql: root.query(sql, catalog="w").rows, lambda sql: outcome(bob, sql, catalog="w")
+
+    return start
+
+
+PAY = "CREATE SCHEMA hr", "CREATE SCHEMA pub", "CREATE TABLE hr.pay AS SELECT 99 salary"
+
+
+@pytest.mark.parametrize("readers", ['"bob"', '"ann", "bob"'], ids=["control", "ann is in both rules"])
+def test_a_table_that_bob_may_not_read_stays_closed_when_it_is_moved(start, readers):
+    rules = '{ users = ["ann"], schema = "hr", allow = ["read"] },'
+    rules += f'{{ users = [{readers}], schema = "pub", allow = ["read"] }}'
+    run, bob = start(rules, *PAY)
+    assert bob("TABLE hr.pay") == DENIED
+    run("ALTER TABLE hr.pay RENAME TO pub.pay")
+    assert bob("TABLE pub.pay") == DENIED
+
+
+@pytest.mark.parametrize("place", ['schema = "hr",', ""], ids=["control", "the rule is for all schemas"])
+@pytest.mark.parametrize(("right", "sql"), [("read", "DELETE FROM {}.pay"), ("write", "TABLE {}.pay")])
+def test_a_moved_table_stays_under_the_rule_for_its_former_name(start, place, right, sql):
+    run, bob = start(f'{{ schema = "pub", allow = ["read", "write"] }}, {{ {place} allow = ["{right}"] }}', *PAY)
+    assert bob(sql.format("hr")) == DENIED
+    run("ALTER TABLE hr.pay RENAME TO pub.pay")
+    assert bob(sql.format("pub")) == DENIED
+
+
+PUBLISHED = {
+    "by a rule with a table": '{ schema = "staging", allow = [] }, { schema = "crm", table = "t", allow = ["read"] }',
+    "by renamed_from": '{ schema = "staging", allow = [] },'
+    '{ schema = "crm", allow = ["read"], renamed_from = ["staging.t"] }',
+    "only dbt's tables are denied": '{ table = "*__dbt_*", allow = [] }, { allow = ["read"] }',
+    "bob reads it in both places": '{ schema = "staging", table = "t", allow = ["read"] },'
+    '{ schema = "crm", allow = ["read"] }',
+}
+
+
+@pytest.mark.parametrize("by_dbt", [False, True], ids=["control", "built by dbt"])
+@pytest.mark.parametrize("rules", PUBLISHED)
+def test_a_model_of_dbts_can_be_moved_like_any_table(start, rules, by_dbt):
+    run, bob = start(PUBLISHED[rules], "CREATE SCHEMA staging", "CREATE SCHEMA crm")
+    run(f"CREATE TABLE staging.t{'__dbt_tmp' * by_dbt} AS SELECT 1 id")
+    if by_dbt:
+        run("ALTER TABLE staging.t__dbt_tmp RENAME TO staging.t")
+    run("ALTER TABLE staging.t RENAME TO crm.t")
+    assert bob("TABLE crm.t") == [(1,)]
+
+
+MASK = """{ table = "v", allow = ["read"], masks = { email = "'*'" } }"""
+US, BOTH = "CREATE TABLE us AS SELECT 2 id, 'b@x' email", [(1, "*"), (2, "*")]
+
+
+@pytest.mark.parametrize(
+    "union",
+    ["SELECT id, email FROM a UNION ALL SELECT id, email FROM b", "SELECT * FROM a UNION ALL SELECT * FROM b"],
+    ids=["control", "stars"],
+)
+def test_a_star_over_named_columns_does_not_go_by_the_tables_positions(start, union):
+    view = f"CREATE VIEW v AS WITH a AS (SELECT id, email FROM eu), b AS (SELECT id, email FROM us) {union}"
+    run, bob = start(MASK, US, "CREATE TABLE eu AS SELECT 1 id, 5 junk, 'a@x' email", view)
+    assert bob("TABLE v ORDER BY 1") == BOTH
+    run("ALTER TABLE eu DROP COLUMN junk")
+    assert bob("TABLE v ORDER BY 1") == BOTH
+
+
+@pytest.mark.parametrize(
+    "columns", ["'a@x' email, 5 junk", "5 junk, 'a@x' email"], ids=["control", "it was not the last"]
+)
+def test_a_column_that_went_before_the_view_was_made_is_no_change(start, columns):
+    _, bob = start(
+        MASK,
+        US,
+        f"CREATE TABLE eu AS SELECT 1 id, {columns}",
+        "ALTER TABLE eu DROP COLUMN junk",
+        "CREATE VIEW v AS SELECT * FROM eu UNION ALL SELECT * FROM us",
+    )
+    assert bob("TABLE v ORDER BY 1") == BOTH
+
+
+@pytest.mark.parametrize(
+    "ctes",
+    [
+        "a AS (SELECT * FROM eu), b AS (SELECT * FROM a)",
+        "eu AS (SELECT * FROM eu), b AS (SELECT * FROM eu)",
+        "b AS (SELECT * FROM eu), eu AS (SELECT 1 id, 'x' email)",
+        "a AS (SELECT 1 id, 'x' email), b AS (WITH a AS (SELECT * FROM eu) SELECT * FROM a)",
+    ],
+)
+def test_a_star_that_reaches_the_table_through_ctes_goes_by_its_positions(start, ctes):
+    view = f"CREATE VIEW v AS WITH {ctes} SELECT * FROM us UNION ALL SELECT * FROM b"
+    run, bob = start(MASK, US, "CREATE TABLE eu AS SELECT 1 id, 'a@x' email", view)
+    assert bob("TABLE v ORDER BY 1") == BOTH
+    run("ALTER TABLE eu DROP COLUMN id")
+    run("ALTER TABLE eu ADD COLUMN id integer FIRST")
+    assert bob("TABLE v") == DENIED
