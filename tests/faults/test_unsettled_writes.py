@@ -19,7 +19,7 @@ import requests
 
 import holdfast
 from harness import Client, Cluster, Node, paths, wait_until
-from harness.services.gateway import Answer
+from harness.services.gateway import Answer, Gateway
 from harness.services.s3 import s3_env
 from harness.services.trap import Trap
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
@@ -131,6 +131,26 @@ def test_a_write_that_has_failed_for_trinos_client_is_not_started_by_another_req
         assert first.result()["error"]["errorName"] == error
     assert follow(slow, document)["error"]["errorName"] == error
     assert is_untouched(cluster)
+
+
+def test_trinos_write_waits_for_a_tables_bucket_no_longer_than_it_may_run(
+    new_cluster, tables, write_table, s3, tmp_path
+):
+    write_table("source", "SELECT 1 AS n")
+    with Gateway(s3.endpoint) as gateway:
+        settings = {"catalog": f"w=warehouse:{tmp_path}/w"}
+        cluster = new_cluster(s3.upload(tables), env=s3_env(gateway.url), coordinator=settings).start(1, 1)
+        [node] = cluster.coordinators
+        cluster.client().query("CREATE TABLE w.default.t (n integer)")
+        gateway.on(".", lambda _: Answer(503), ALWAYS)
+        sql, headers = "INSERT INTO w.default.t TABLE source", ANN | {"X-Trino-Session": "query_max_run_time=1s"}
+        document = requests.post(f"{node.url}/v1/statement", sql, headers=headers).json()
+        assert "/start" in document["nextUri"]
+
+        assert in_background(follow, node, document).result(120)["error"]["errorName"] == "STORE_UNAVAILABLE"
+
+        gateway.clear()
+        assert "error" in follow(node, document) and is_untouched(cluster)
 
 
 @pytest.mark.parametrize("put_again", ["at once", "after a sweep", "after an hour"])

@@ -1,6 +1,7 @@
 //! What a `POST` starts: a query, or a change of the session, which the client is told to remember.
 
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use holdfast_ledger::{Clock, Found};
 use holdfast_net::clock::wall_us;
@@ -134,6 +135,13 @@ async fn submit_held(
     }
     let refusal = match outcome {
         Ok(submitted) => return Ok(Fate::Accepted(submitted.status.into())),
+        // It may be a table's bucket that is down. If it is the cluster's store, the withdrawal waits for that.
+        Err(error)
+            if error.code == ErrorCode::StoreUnavailable
+                && is_past_run_time(service, user, &submission, held.ledger_time_us)? =>
+        {
+            error
+        }
         // A catalog that is down may be so for good. But after a hang-up it has not been waited for.
         Err(error) if will_pass(&error) && (error.code != ErrorCode::CatalogUnavailable || hung_up.is_cancelled()) => {
             return Ok(Fate::Unsettled);
@@ -141,6 +149,18 @@ async fn submit_held(
         Err(refusal) => refusal,
     };
     withdraw(service, user, id, refusal).await
+}
+
+/// Whether a statement that was sent at this time of the ledger's clock has waited for longer than it may run.
+fn is_past_run_time(
+    service: &QueryService,
+    user: &User,
+    submission: &Submission,
+    sent_us: Option<i64>,
+) -> Result<bool, QueryError> {
+    let limits = service.rules.borrow().limits(user, &submission.limits);
+    let Some((run_ms, sent_us)) = limits.ok().and_then(|limits| limits.run_ms).zip(sent_us) else { return Ok(false) };
+    Ok(sent_us <= clock(service)?.us_before(Duration::from_millis(run_ms)))
 }
 
 /// Like a query, it does not exist for a request with fewer rights than it was sent with.
