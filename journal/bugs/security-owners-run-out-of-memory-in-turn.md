@@ -7,7 +7,7 @@ Kind: crash. State: fixed.
 
 **Cause.** The kernel's kill runs no handler, so the owner said nothing. It looked like a reclaimed machine, and those are never held against a query.
 
-**Fix.** The owner speaks before the kill. It looks at its size ten times a second, and its heartbeat says at once when that is beyond its budgets or 80% of its machine.
+**Fix.** The owner speaks before the kill. It looks at its size ten times a second, and its heartbeat says at once when that is beyond 80% of its machine. (At first [its budgets counted too](faults-small-budgets-fail-a-query.md).)
 If it then goes without a notice, each claim of one of its queries counts a crashed owner. The third fails the query. Nobody knows which query held the memory, so
 the error is the retryable `OUT_OF_MEMORY`. A coordinator that is short of memory and lives fails nothing, and no number of reclaims of healthy ones does.
 

@@ -3,14 +3,27 @@
 import contextlib
 import http.client
 import socket
+from pathlib import Path
 
 import pytest
 
-from harness import Client, wait_until
+from harness import Client, Cluster, Node, wait_until
 from harness.known_issues import happens
 
 # Any process is larger than these budgets together.
-SHORT_OF_MEMORY = dict.fromkeys(["planning_memory", "live_query_memory", "log_cache_bytes", "reuse_memory"], "256KiB")
+TINY_BUDGETS = dict.fromkeys(["planning_memory", "live_query_memory", "log_cache_bytes", "reuse_memory"], "256KiB")
+
+
+def add_coordinator_short_of_memory(cluster: Cluster, folder: Path) -> Node:
+    """In a namespace of its own, the kernel seems to say that its machine has one MiB."""
+    meminfo, script, binary = folder / "meminfo", folder / "on-tiny-machine", cluster.binary
+    meminfo.write_text("MemTotal: 1024 kB\n")
+    inside = f'mount --bind {meminfo} /proc/meminfo && exec "$0" "$@"'
+    script.write_text(f"#!/bin/sh\nexec unshare --mount sh -c '{inside}' {binary} \"$@\"\n")
+    script.chmod(0o755)
+    cluster.binary = script
+    node, cluster.binary = cluster.add_coordinator(), binary
+    return node
 
 
 def test_a_coordinator_with_a_long_notice_finishes_sending_a_page_and_waits_for_nothing_else(new_cluster, tables):
@@ -31,14 +44,17 @@ def test_a_coordinator_with_a_long_notice_finishes_sending_a_page_and_waits_for_
 
 
 @pytest.mark.parametrize("is_short", [False, True])
-def test_only_owners_that_were_short_of_memory_count_against_a_query(new_cluster, tables, is_short):
+def test_only_owners_that_were_short_of_memory_count_against_a_query(new_cluster, tables, tmp_path, is_short):
     """Without a worker the query stays live, while each coordinator that has taken it over is killed."""
     cluster = new_cluster(tables, coordinator={"takeover_after_ms": 60_000})
     owner = cluster.add_coordinator()
     query = cluster.client().submit("SELECT sum(value) FROM range(10)")["id"]
     states = []
     for _ in range(4):
-        successor = cluster.add_coordinator(**(SHORT_OF_MEMORY if is_short else {}))
+        if is_short:
+            successor = add_coordinator_short_of_memory(cluster, tmp_path)
+        else:
+            successor = cluster.add_coordinator(**TINY_BUDGETS)
         cluster.wait_ready()
         owner.kill()
         owner, client = successor, Client([successor.url])

@@ -8,7 +8,6 @@ use holdfast_net::machine;
 use holdfast_protocol::{ENGINE_VERSION, Heartbeat};
 use tokio::time::sleep;
 
-use crate::Settings;
 use crate::failure_detector::INTERVAL;
 use crate::membership::calls;
 use crate::service::QueryService;
@@ -21,16 +20,13 @@ pub struct HeartbeatWriter {
     high_water: HighWater,
 }
 
-/// The size from which this process is short of memory: all its budgets together, or 80% of its machine.
+/// The size from which this process is short of memory: 80% of its machine.
 #[derive(Clone, Copy)]
 struct HighWater(u64);
 
 impl HighWater {
-    fn new(settings: &Settings) -> Self {
-        let budgets =
-            [settings.planning_memory, settings.live_query_memory, settings.log_cache_bytes, settings.reuse_memory];
-        let of_machine = machine::memory_bytes().map_or(u64::MAX, |bytes| bytes / 5 * 4);
-        Self(budgets.into_iter().fold(0, u64::saturating_add).min(of_machine))
+    fn new() -> Self {
+        Self(machine::memory_bytes().map_or(u64::MAX, |bytes| bytes / 5 * 4))
     }
 
     fn is_passed(self) -> bool {
@@ -59,7 +55,7 @@ impl HeartbeatWriter {
             ledger_time_us: 0,
             demand: Default::default(),
         };
-        Self { high_water: HighWater::new(&service.settings), service, heartbeat }
+        Self { high_water: HighWater::new(), service, heartbeat }
     }
 
     pub async fn write(&mut self) {
