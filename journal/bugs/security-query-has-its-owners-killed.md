@@ -10,9 +10,9 @@ and fill the last fifth of a machine in the tenth of a second and the one write 
 **Cause.** The owner says nothing. It looks like a reclaimed machine, and those are never held against a query.
 
 **Fix.** We had argued that none is possible, since such a query leaves the same log as one whose owners are reclaimed. But the owners can [make an experiment](../probation.md):
-after three such losses the next one holds the query before it runs it, for longer each time, and the last coordinator alive does not run it at all. It ends with the retryable `NO_PROGRESS`.
+after three such losses the next one holds the query before it runs it, for longer each time. Once that is `--stall-seconds`, it ends with the retryable `NO_PROGRESS`.
 
-**Cost.** The query still takes four coordinators with it, and up to three more within six minutes if replacements come. A sound query waits 2 s after its third quick loss of an owner.
+**Cost.** By default the query [still takes seven coordinators with it](security-query-kills-its-owners-late.md), within three minutes. A sound query waits 2 s after its third quick loss of an owner.
 A new kind of log entry, which earlier versions skip. A kill that comes before the claim is written leaves no trace, and is not counted.
 
 **Test.** `tests/faults/test_poison.py::test_a_query_that_has_its_owners_killed_does_not_end_them_all`, `crates/simulator/scenarios/owners-vanish-as-they-begin.txt`,

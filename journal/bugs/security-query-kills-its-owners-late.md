@@ -1,14 +1,15 @@
-# A query that has each owner killed only after 3 s, after a task has finished, or before the claim is written can still end them all
+# A query that has its owners killed without a word can end seven coordinators, or any number if each kill comes late
 Kind: crash. State: open.
 
 **Found by** a review of the fix before it.
 
-**Showed.** By reading. No real statement is known to do this.
+**Showed.** With a silent exit built in for one query, it ends all of five coordinators, the last after a hold of 8 s. No real statement is known to do this.
 
-**Cause.** [Probation](../probation.md) clears a query once it has run for 3 s or finished a task, and a claim that was never written leaves no trace.
+**Cause.** [Probation](../probation.md) ends such a query only once its hold has grown to `--stall-seconds`, which by default takes seven owners. It clears one that has run for 3 s or finished a task,
+and a claim that was never written leaves no trace.
 
-**Fix.** Not tried. A longer trial would hold sound queries back under heavy churn.
+**Fix.** We kept such a query off the last coordinator. That [failed a harmless one](faults-last-survivor-fails-a-harmless-query.md), and was undone: the two leave the same log. A longer trial would hold sound queries back under heavy churn.
 
-**Workaround.** Cancel the query at a coordinator that has not taken it over.
+**Workaround.** Cancel the query while it is held, or at a coordinator that has not taken it over.
 
-**Test.** None: the build for tests can only end an owner at once.
+**Test.** `tests/known_issues/test_lost_owners.py::test_a_query_that_has_its_owners_killed_leaves_one_of_five`

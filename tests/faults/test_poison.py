@@ -81,7 +81,10 @@ def test_no_number_of_lost_owners_is_blamed_on_a_query(new_cluster, tables):
 
 
 def test_a_query_that_has_its_owners_killed_does_not_end_them_all(new_cluster, tables):
-    """In this build a coordinator ends without a word when it runs a query of that name."""
+    """In this build a coordinator ends without a word when it runs a query of that name.
+
+    The fifth owner's hold, of 8 s, is longer than a query may stall.
+    """
     settings = {"stall_seconds": 6, "takeover_after_ms": 60_000}
     cluster = new_cluster(tables, coordinator=settings, binary=paths.SABOTAGE_BINARY).start(5, 1)
     Submission(cluster.urls()[0], ENDLESS, id="kill-running-owner").wait()

@@ -205,8 +205,6 @@ pub struct Reprieve {
 pub struct Probation {
     /// How many owners in a row have vanished before they had run it for long.
     pub strikes: u32,
-    /// The query's age when the first of them was noticed.
-    pub first_strike_ms: u64,
     /// The present owner has not begun to run it.
     pub is_held: bool,
 }

@@ -263,10 +263,10 @@ message!(Reprieve for live::Reprieve {
     age_ms: u64 = (uint64, tag = "2"),
 });
 
+// Tag 3 was once in use.
 message!(Probation for live::Probation {
     strikes: u32 = (uint32, tag = "1"),
     is_held: bool = (bool, tag = "2"),
-    first_strike_ms: u64 = (uint64, tag = "3"),
 });
 
 message!(Waited for live::Waited {

@@ -188,10 +188,7 @@ fn records_of_progress_and_endings_read_as_they_were_written() {
         record(Entry::Waited(Waited { stalled_ms: 1, without_workers_ms: 2, committing_ms: 3, put_off_ms: 4 })),
     );
     check("panicked", record(Entry::Panicked(attempt())));
-    check(
-        "probation",
-        record(Entry::Probation(holdfast_protocol::Probation { strikes: 3, first_strike_ms: 4, is_held: true })),
-    );
+    check("probation", record(Entry::Probation(holdfast_protocol::Probation { strikes: 3, is_held: true })));
     check("acquitted", record(Entry::Acquitted));
     check("crashed_owner", record(Entry::CrashedOwner));
     check("complete", ended(Outcome::Complete));

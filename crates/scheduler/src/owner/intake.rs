@@ -96,7 +96,6 @@ impl Scheduler {
         pressure.peers = peers;
         pressure.peers_out_of_memory.clone_from(out_of_memory);
         pressure.accounted_for = alive.iter().chain(noticed).map(|it| it.id).collect();
-        pressure.has_live_peer = alive.iter().any(|it| it.id != me);
     }
 
     /// If so, a claim of one of that coordinator's queries counts it as a crashed owner.

@@ -71,7 +71,6 @@ pub(super) struct Pressure {
     pub peers_out_of_memory: Vec<NodeId>,
     /// Those that are alive, or went after a notice.
     pub accounted_for: Vec<NodeId>,
-    pub has_live_peer: bool,
     lanes: [LaneState; 3],
     reviewed: Time,
 }

@@ -5,8 +5,7 @@
 //! it owns it and runs nothing of it, for four times as long with each strike. If that owner vanishes too, owners go without the
 //! query's help, and a strike is taken back. One that runs it for some seconds, or sees a task finish, clears them all.
 //!
-//! From the fourth strike, a coordinator that has lost all its peers meanwhile holds the query until it has another: nothing shows
-//! that coordinators are being replaced. A hold that lasts for as long as a query may stall ends it, like any other stall.
+//! A hold that lasts for as long as a query may stall ends it, like any other stall.
 
 use std::time::Duration;
 
@@ -27,7 +26,7 @@ pub(super) enum State {
     #[default]
     Clear,
     /// `since` is `None` until the claim is written.
-    Held { strikes: u32, first_strike_ms: u64, since: Option<Time> },
+    Held { strikes: u32, since: Option<Time> },
     /// The query runs once this position is written, so that the next loss counts.
     Released { strikes: u32, position: u32 },
     /// `since` is `None` until the workers have said what they have.
@@ -47,18 +46,13 @@ impl Query {
         if strikes > before.strikes && hold_for(before.strikes) >= Some(shared.settings.stall_timeout) {
             self.writer.push(Entry::CrashedOwner);
         }
-        let first_strike_ms = match (before.strikes, strikes) {
-            (_, 0) => 0,
-            (0, _) => self.recorder.age_ms(shared.now),
-            _ => before.first_strike_ms,
-        };
-        let probation = Probation { strikes, first_strike_ms, is_held: strikes >= STRIKES_TO_HOLD };
+        let probation = Probation { strikes, is_held: strikes >= STRIKES_TO_HOLD };
         if probation != before {
             self.writer.push(Entry::Probation(probation));
         }
         self.probation = match strikes {
             0 => State::Clear,
-            _ if probation.is_held => State::Held { strikes, first_strike_ms, since: None },
+            _ if probation.is_held => State::Held { strikes, since: None },
             _ => State::Watched { strikes, since: None },
         };
     }
@@ -66,8 +60,8 @@ impl Query {
     /// Passes on what an append means, but that a claim takes effect only after its hold.
     pub(super) fn after_hold(&mut self, now: Time, standing: Standing) -> Standing {
         match (self.probation, standing) {
-            (State::Held { strikes, first_strike_ms, .. }, Standing::Claimed) => {
-                self.probation = State::Held { strikes, first_strike_ms, since: Some(now) };
+            (State::Held { strikes, .. }, Standing::Claimed) => {
+                self.probation = State::Held { strikes, since: Some(now) };
                 Standing::Unchanged
             }
             (State::Released { strikes, position }, Standing::Unchanged) if self.writer.is_written(position) => {
@@ -81,8 +75,8 @@ impl Query {
     /// Call with each tick.
     pub(super) fn review_probation(&mut self, shared: &Shared) {
         match (self.probation, self.phase) {
-            (State::Held { strikes, first_strike_ms, since: Some(since) }, Phase::Claiming) => {
-                self.review_hold(shared, Probation { strikes, first_strike_ms, is_held: false }, shared.now - since);
+            (State::Held { strikes, since: Some(since) }, Phase::Claiming) => {
+                self.review_hold(shared, strikes, shared.now - since);
             }
             (State::Watched { strikes, since }, Phase::Running | Phase::Committing) => match since {
                 None => self.probation = State::Watched { strikes, since: Some(shared.now) },
@@ -93,17 +87,13 @@ impl Query {
         }
     }
 
-    fn review_hold(&mut self, shared: &Shared, released: Probation, held_for: Duration) {
-        let Probation { strikes, first_strike_ms, .. } = released;
-        let on_probation_for = self.recorder.age(shared.now).saturating_sub(Duration::from_millis(first_strike_ms));
-        let is_last_survivor = !shared.pressure.has_live_peer && shared.now - shared.started > on_probation_for;
+    fn review_hold(&mut self, shared: &Shared, strikes: u32, held_for: Duration) {
         let is_due = hold_for(strikes) <= Some(held_for)
-            && (strikes == STRIKES_TO_HOLD || !is_last_survivor)
             // A run in which nothing can happen would prove nothing.
             && (self.commit.is_some() || (shared.is_discovered() && shared.fleet.placement.workers() > 0));
         let is_overdue = held_for >= shared.settings.stall_timeout;
         if is_due || (is_overdue && self.commit.is_some()) {
-            let position = self.writer.push(Entry::Probation(released));
+            let position = self.writer.push(Entry::Probation(Probation { strikes, is_held: false }));
             self.probation = State::Released { strikes, position };
         } else if is_overdue {
             let (seconds, why) = (held_for.as_secs(), "coordinators in a row vanished as they began to run the query");
