@@ -14,10 +14,7 @@ DOCUMENTS = [*paths.ROOT.glob("*.md"), *(file for name in FOLDERS for file in (p
 
 # Open bugs that no quick and steady test can show. Each entry says why.
 OPEN_WITHOUT_A_TEST = {
-    "promises-blocked-readers-pass-the-memory-limit.md",
     "promises-reclaims-still-add-cpu-time.md",
-    "promises-status-misses-a-stage-read-early.md",
-    "security-query-kills-its-owners-late.md",
     "security-siege-slows-other-users.md",
 }
 

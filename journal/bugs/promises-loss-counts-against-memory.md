@@ -7,8 +7,8 @@ Kind: promise. State: fixed.
 
 **Cause.** A blocked reader keeps its memory and gives up its place, so further readers start. The limit added them all up.
 
-**Fix.** An attempt that has been blocked is held to the limits alone, and is not added to the others.
+**Fix.** While an attempt is blocked it is held to the limits alone, and is not added to the others.
 
-**Cost.** Readers that started before their input had finished are blocked too, so together they can hold more than the limit. The worker's own limit still holds.
+**Cost.** At first such an attempt was never added again, which [let readers pass the limit together](promises-blocked-readers-pass-the-memory-limit.md).
 
-**Test.** `crates/scheduler/src/owner/query/attempts.rs::the_memory_of_a_reader_that_has_been_blocked_is_not_added_to_that_of_the_next`
+**Test.** `crates/scheduler/src/owner/query/attempts.rs::the_memory_of_a_blocked_reader_is_added_to_that_of_others_once_it_runs_again`

@@ -12,7 +12,7 @@ or a fiftieth of the query's age. Until then a successor learns it only from the
 **Fix.** Until the log has a finished stage's sums, the launches of later stages carry them, and so do their outputs. A successor that finds such an output has the sums with it.
 No stage waits for a write, with one exception. Readers that started before their input had finished carry nothing of it, so they get its last outputs only once the sums are in the log.
 
-**Cost.** Launches and outputs have one more field, which is empty after the next checkpoint. Earlier versions skip it in the ledger. Only a query with a limit on scans or CPU pays for
-the exception, with one write for each stage that is read early. Without a limit, the status of such a query can still lack that stage.
+**Cost.** Launches and outputs have one more field, which is empty after the next checkpoint. Earlier versions skip it in the ledger. The exception costs
+one write for each stage that is read early. At first [only a query with a limit](promises-status-misses-a-stage-read-early.md) paid that.
 
 **Test.** `crates/simulator/scenarios/usage-just-before-a-takeover.txt`, `crates/simulator/scenarios/usage-of-a-stage-that-was-read-early.txt`

@@ -4,7 +4,9 @@
 mod common;
 
 use common::{attempt, info, launch, output};
-use holdfast_protocol::{Envelope, Epoch, Launch, NodeId, QueryId, Role, ToWorker, WorkerInfo};
+use holdfast_protocol::{
+    Envelope, Epoch, Launch, Limits, NodeId, QueryContext, QueryId, Role, StageId, ToWorker, WorkerInfo,
+};
 use holdfast_scheduler::Time;
 use holdfast_scheduler::worker::{Action, Settings, Worker};
 
@@ -75,4 +77,23 @@ fn a_scan_does_not_take_the_room_that_a_rebuild_waits_for() {
     assert_eq!(rig.launch([rebuild(100)]).len(), 0);
     assert_eq!(rig.finish(2).len(), 0);
     assert_eq!(rig.finish(3), [100, 8]);
+}
+
+#[test]
+fn under_a_limit_on_memory_blocked_readers_keep_out_further_readers_but_not_their_inputs() {
+    let limited = Limits { worker_memory_bytes: Some(1 << 20), ..Limits::default() };
+    for (limits, started) in [(Limits::default(), vec![100, 4, 5, 6]), (limited, vec![100])] {
+        let context = std::sync::Arc::new(QueryContext { limits, ..QueryContext::default() });
+        let task = |stage, index| {
+            let mut id = attempt(index);
+            id.task.stage = StageId(stage);
+            Launch { context: context.clone(), ..launch(id) }
+        };
+        let mut rig = Rig::new();
+        assert_eq!(rig.launch((0..8).map(|index| task(1, index))), [0, 1, 2, 3]);
+        for index in 0..4 {
+            rig.worker.handle_blocked(NOW, &rig.query, task(1, index).id, true);
+        }
+        assert_eq!(rig.launch([task(0, 100)]), started);
+    }
 }

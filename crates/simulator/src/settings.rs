@@ -24,6 +24,10 @@ pub struct Settings {
     /// How far a result may get ahead of its reader.
     pub unread_bytes: Option<u64>,
     pub execution_limit: Option<Duration>,
+    /// Whether each query has a limit on scans.
+    pub scan_limit: bool,
+    /// Whether each has one on memory. Tasks report none, so it only changes which of them start.
+    pub memory_limit: bool,
     /// Of all users together.
     pub queries_at_once: Option<u32>,
     /// How long a coordinator's beat may stand still before it loses its queries.
@@ -88,6 +92,8 @@ impl Default for Settings {
             commit_sabotage: None,
             unread_bytes: Some(1 << 30),
             execution_limit: None,
+            scan_limit: true,
+            memory_limit: false,
             queries_at_once: None,
             shares: Shares::default(),
             takeover_after: Duration::from_millis(2500),

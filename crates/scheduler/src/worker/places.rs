@@ -9,6 +9,9 @@
 //!
 //! An attempt that waits for a lost input has no place, so it can never keep out what it waits for. Nor has one that has
 //! long waited for its reader (see `parking`). And no attempt takes a place while a rebuild of its query is queued.
+//!
+//! A blocked attempt keeps its memory. So if its query has a limit on memory, it keeps out the query's attempts of the same
+//! stage and of later ones, for which it cannot be waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -156,6 +159,16 @@ impl Worker {
         launch.context.class == Class::Adhoc && self.saver.holds_back(query)
     }
 
+    /// How many blocked attempts count as if they had kept their places.
+    fn blocked_ahead_of(&self, query: &QueryId, launch: &Launch) -> usize {
+        let limits = &launch.context.limits;
+        if limits.memory_bytes.is_none() && limits.worker_memory_bytes.is_none() {
+            return 0;
+        }
+        let jobs = self.queries[query].jobs.iter();
+        jobs.filter(|(id, job)| job.blocked_since.is_some() && id.task.stage <= launch.id.task.stage).count()
+    }
+
     fn next_to_start(&self, lane: Lane) -> Option<Order> {
         let (queue, slots) = (&self.queue.lanes[lane as usize], self.info.slots as usize);
         if queue.is_empty() {
@@ -184,7 +197,7 @@ impl Worker {
             let mut rebuilds = queue.iter().take_while(|(_, (_, launch))| launch.rebuild);
             has_place
                 && !self.is_held_back(query, launch)
-                && active().count() < slots * per_slot as usize
+                && active().count() + self.blocked_ahead_of(query, launch) < slots * per_slot as usize
                 && !rebuilds.any(|((.., its_query, _), _)| its_query == query)
         };
         let able = queue.iter().filter(|((.., query, _), (priority, launch))| {

@@ -261,13 +261,13 @@ impl World {
         let context = Arc::new(QueryContext {
             user,
             limits: Limits {
-                memory_bytes: None,
+                memory_bytes: self.settings.memory_limit.then_some(u64::MAX),
                 worker_memory_bytes: None,
                 unread_bytes: self.settings.unread_bytes.filter(|_| change.is_none()),
                 run_ms,
                 execution_ms: self.settings.execution_limit.map(|limit| limit.as_millis() as u64),
                 // Just what it needs, so that it fails if any work is counted twice.
-                scan_bytes: Some(in_all(&shape.stages, |work| work.scan_bytes)),
+                scan_bytes: self.settings.scan_limit.then(|| in_all(&shape.stages, |work| work.scan_bytes)),
                 result_bytes: Some(in_all(&shape.stages[shape.stages.len() - 1..], |work| work.output_bytes)),
                 concurrency: Vec::from_iter(self.settings.queries_at_once.map(account)),
                 cpu_ms: None,

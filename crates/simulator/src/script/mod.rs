@@ -276,6 +276,8 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("write-behind-after", &mut settings.worker.write_behind_after)?;
     line.update("unsaved-cap", &mut settings.worker.unsaved_cap_bytes)?;
     line.update("inventory-part", &mut settings.worker.inventory_part_bytes)?;
+    line.update("scan-limit", &mut settings.scan_limit)?;
+    line.update("memory-limit", &mut settings.memory_limit)?;
     settings.unread_bytes = line.optional("unread")?.or(settings.unread_bytes);
     settings.execution_limit = line.optional("execution-limit")?.or(settings.execution_limit);
     settings.queries_at_once = line.optional("queries-at-once")?.or(settings.queries_at_once);

@@ -27,6 +27,8 @@ pub(super) struct Running {
     pub awaits_core: bool,
     /// Since when its reports have said that it waits for inputs that it cannot get.
     pub blocked_since: Option<Time>,
+    /// It spent some of the time between its last two reports like that.
+    was_blocked: bool,
     /// Since when they have said that it waits for the store, and gets nothing, though it is not behind others.
     pub hung_since: Option<Time>,
     /// Its task has had a winner, whose figures have been counted.
@@ -38,12 +40,12 @@ pub(super) struct Running {
 }
 
 impl Running {
-    /// Returns its metrics as they count towards the query's. An attempt that has been blocked has given its place to another,
-    /// so their memory adds up only because of a loss.
+    /// Returns its metrics as they count towards the query's. While an attempt is blocked others run in its place, so its
+    /// memory is added to theirs only once it runs again.
     fn counted(&self) -> TaskMetrics {
-        match self.metrics.blocked_us {
-            0 => self.metrics,
-            _ => TaskMetrics { peak_memory_bytes: 0, ..self.metrics },
+        match self.was_blocked {
+            false => self.metrics,
+            true => TaskMetrics { peak_memory_bytes: 0, ..self.metrics },
         }
     }
 
@@ -208,9 +210,9 @@ impl Attempts {
         let awaits_core = more.queued_us + more.core_wait_us > (more.queued_us + more.run_us) / 10 * 9;
         let blocked_since = is_blocked.then(|| before.blocked_since.unwrap_or(shared.now));
         let hung_since = is_hung.then(|| before.hung_since.unwrap_or(shared.now));
-        self.change(id.task, |running| {
-            running.insert(id, Running { metrics, paused, awaits_core, blocked_since, hung_since, ..before })
-        })
+        let was_blocked = more.blocked_us > 0;
+        let after = Running { metrics, paused, awaits_core, blocked_since, was_blocked, hung_since, ..before };
+        self.change(id.task, |running| running.insert(id, after))
     }
 
     pub fn get(&self, id: AttemptId) -> Option<&Running> {
@@ -268,6 +270,7 @@ impl Attempts {
                 paused: false,
                 awaits_core: false,
                 blocked_since: None,
+                was_blocked: false,
                 hung_since: None,
                 is_counted,
                 metrics: TaskMetrics::default(),
@@ -365,7 +368,7 @@ mod tests {
     use crate::owner::{Scheduler, Settings};
 
     #[test]
-    fn the_memory_of_a_reader_that_has_been_blocked_is_not_added_to_that_of_the_next() {
+    fn the_memory_of_a_blocked_reader_is_added_to_that_of_others_once_it_runs_again() {
         let shared =
             &mut Scheduler::new(NodeId::new(Role::Coordinator, 1), Settings::default(), Time::default()).shared;
         let (mut attempts, worker) = (Attempts::new(Lane::Adhoc, 0), NodeId::new(Role::Worker, 1));
@@ -376,5 +379,9 @@ mod tests {
             attempts.note_metrics(shared, id, worker, metrics);
         }
         assert_eq!((attempts.memory_on(worker), attempts.counted().peak_memory_bytes), (20, 20));
+
+        let (first, &Running { metrics, .. }) = attempts.iter().next().unwrap();
+        attempts.note_metrics(shared, first, worker, TaskMetrics { run_us: 1_000_000, ..metrics });
+        assert_eq!((attempts.memory_on(worker), attempts.counted().peak_memory_bytes), (30, 30));
     }
 }

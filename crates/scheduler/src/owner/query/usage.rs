@@ -160,12 +160,9 @@ impl Query {
     }
 
     /// Returns whether the stage's readers must wait for its sum to be logged, and sees to it that it is. Those that began
-    /// early could otherwise finish without it. Only a query with a limit on what it uses pays that price.
+    /// early could otherwise finish without it.
     pub(super) fn holds_back_readers(&mut self, stage: StageId) -> bool {
-        let limits = &self.context().limits;
-        let holds = (limits.scan_bytes.is_some() || limits.cpu_ms.is_some())
-            && self.usages.read_early.contains(&stage)
-            && self.unlogged_usage(&self.graph[stage]).is_some();
+        let holds = self.usages.read_early.contains(&stage) && self.unlogged_usage(&self.graph[stage]).is_some();
         if holds {
             self.record_finished_stages();
         }
