@@ -12,6 +12,7 @@ so the shuffle and the worker's scheduling did not change.
 |---|---|
 | Saved outputs, pages, records of crashes | A query's first epoch is on the cluster's timeline, and `adopt` moves live queries there by a claim. A search of the store passes over other timelines. |
 | A write that waits in `statements/` | It bears its timeline. On another it never starts, and ends with `COMMIT_UNKNOWN`. |
+| A `nextUri` that a Trino client holds | It bears its timeline. On another, only a link to the first page is followed. |
 | A worker's memory | The worker exits when a cluster with another id proves to use its store. |
 | Acknowledgements | `adopt` deletes those of forgotten ids. |
 

@@ -75,3 +75,14 @@ def test_another_engine_moves_a_table_and_then_makes_another_under_its_name(star
     other.create_table("moves_marts.pay", rows.schema).append(rows)
     assert bob.query("SHOW TABLES FROM lake.moves_marts").rows == [("pay",)]
     assert outcome(bob, "TABLE lake.moves_marts.pay") == ROWS
+
+
+def test_a_table_stays_closed_in_a_namespace_that_is_a_catalog(start, iceberg_rest):
+    catalogs = [f"lake={iceberg_rest.url}", f"pub={iceberg_rest.url}?namespace=own_marts"]
+    iceberg_rest.pyiceberg().create_namespace("own_marts")
+    root, bob = start(catalogs, '{ catalog = "pub", allow = ["read"] }')
+    root.query("CREATE SCHEMA lake.own_hr")
+    for old, new, expected in [("own_hr.pay", "pay", DENIED), ("own_marts.next", "swapped", ROWS)]:
+        root.query(f"CREATE TABLE lake.{old} AS SELECT 1 id")
+        root.query(f"ALTER TABLE lake.{old} RENAME TO lake.own_marts.{new}")
+        assert outcome(bob, f"TABLE pub.default.{new}") == expected

@@ -1,5 +1,9 @@
 """How far a rule follows a table that is moved, or the columns beneath a view."""
 
+import shutil
+
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness.known_issues import outcome
@@ -111,3 +115,16 @@ def test_a_star_that_reaches_the_table_through_ctes_goes_by_its_positions(start,
     run("ALTER TABLE eu DROP COLUMN id")
     run("ALTER TABLE eu ADD COLUMN id integer FIRST")
     assert bob("TABLE v") == DENIED
+
+
+def test_a_renamed_hidden_column_stays_hidden_though_it_began_without_a_type(start, tables):
+    def read_with(file: int, **column):
+        (tables / "t").mkdir(exist_ok=True)
+        pq.write_table(pa.table({"id": [1], **column}), tables / f"t/{file}.parquet")
+        return bob("TABLE holdfast.default.t")
+
+    _, bob = start('{ allow = ["read"], hidden_columns = ["ssn"] }')
+    assert read_with(0, ssn=["secret"]) == [(1,)]
+    shutil.rmtree(tables / "t")
+    assert read_with(0, tax_id=[None]) == [(1,)]
+    assert read_with(1, tax_id=["secret"]) == [(1,), (1,)]

@@ -13,6 +13,8 @@ whenever a statement meets it while some other schema is allowed. The binding sa
 It cannot follow to a rule with a `table`. With only `orders` allowed, renaming `pay` to `orders` is the very statement by which `orders_new` is swapped in each night,
 and nothing in the rules or the tables tells the two apart. For that reason the denial of a whole schema does not follow a rename within it either.
 
+Nor does it follow a folder to another catalog, or follow at all if the rules name only catalogs. The same move is how a catalog is migrated, and how a landing folder is published, so to close it would lock their readers out.
+
 **Workaround.** Deny the table by name.
 
 **Test.** `tests/test_moves_and_rules.py`; `tests/known_issues/test_other_names.py::test_a_table_that_no_rule_allows_stays_closed_when_it_is_moved`

@@ -43,3 +43,15 @@ def test_two_columns_can_change_places(start):  # noqa: F811
         assert read_after(f"CREATE TABLE people AS {WIDE}") == [(1,)]
     swapped = "CREATE TABLE people AS SELECT 1 id, 'eu' region, 'a@b' email"
     assert read_after("DROP TABLE people", swapped) == [(1,)]
+
+
+@BUG
+def test_two_tables_that_are_loaded_under_one_name_share_no_past(cluster_with_users, security, tmp_path):
+    with scene():
+        (access := tmp_path / "access.toml").write_text("rule = [{ allow = ['read'], hidden_columns = ['ssn'] }]")
+        cluster = cluster_with_users(coordinator={"access": access, "catalog": f"w=warehouse:{tmp_path}/w"})
+        root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
+        for table, column in [("people", "'secret' ssn"), ("orders", "'tea' product")]:
+            root.query(f"CREATE TABLE w.default.stage AS SELECT 1 id, {column}")
+            root.query(f"ALTER TABLE w.default.stage RENAME TO {table}")
+    assert outcome(bob, "TABLE w.default.orders") == [(1, "tea")]

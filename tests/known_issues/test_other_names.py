@@ -127,3 +127,22 @@ def test_a_later_rule_follows_one_of_many_renamed_columns(hiding, write_table, t
         assert happens(lambda: outcome(bob, "TABLE marker") == "PERMISSION_DENIED", 30)
 
     assert outcome(bob, "SELECT new_199 FROM wide") == "PERMISSION_DENIED"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/security-unlisted-table-is-published-by-a-rename.md"
+)
+def test_a_folder_of_a_denied_catalog_stays_closed_in_another(
+    cluster_with_users, security, tables, write_table, tmp_path
+):
+    with scene():
+        write_table("pay", "SELECT 1 id")
+        (public := tmp_path / "public").mkdir()
+        rules = "rule = [{ catalog = 'holdfast', allow = [] }, { catalog = 'public', allow = ['read'] }]"
+        (access := tmp_path / "access.toml").write_text(rules)
+        cluster = cluster_with_users(coordinator={"access": access, "catalog": f"public={public}"})
+        root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
+        assert (outcome(root, "TABLE pay"), outcome(bob, "TABLE pay")) == ([(1,)], "PERMISSION_DENIED")
+        (tables / "pay").rename(public / "pay")
+
+    assert outcome(bob, "TABLE public.default.pay") != [(1,)]

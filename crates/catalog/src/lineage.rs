@@ -16,7 +16,7 @@
 //! A table that is rebuilt with ever new names would gather them without end. So of names that the rules treat alike
 //! only a few are kept: any one of them has the same effect as all.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::RangeInclusive;
 
 use arrow::datatypes::{DataType, FieldRef};
@@ -231,6 +231,11 @@ impl ColumnLineage {
         Self { name: name.to_lowercase(), family, fields, ..Self::default() }
     }
 
+    /// A file in which a column has only nulls may give it no type.
+    fn may_be_of(&self, family: &str) -> bool {
+        self.family == family || self.family == "unknown" || family == "unknown"
+    }
+
     fn descend_from(&mut self, old: &Self) {
         let names = old.former_names.iter().chain([&old.name]).filter(|name| **name != self.name);
         self.former_names.extend(names.cloned());
@@ -295,7 +300,7 @@ fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Eviden
         }
     };
     // A new column may be any of its family that has left its place.
-    let mut left: HashMap<&str, ColumnLineage> = HashMap::new();
+    let mut left: BTreeMap<&str, ColumnLineage> = BTreeMap::new();
     for column in (0..old_count).filter(|it| evidence.positions && !taken.contains(it)).map(|it| &old[it]) {
         left.entry(&column.family).or_default().descend_from(column);
     }
@@ -313,11 +318,13 @@ fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Eviden
             let earlier_selves = gone.get(&column.name).into_iter().flatten().map(|it| &old[*it]);
             let stood_before = earlier_selves.filter_map(|it| it.stood_before.as_ref()).collect_vec();
             let other = displaced(position, &places, &taken, &old[..old_count], &stood_before, evidence);
-            if let Some(other) = other.filter(|other| other.family == column.family) {
+            if let Some(other) = other.filter(|other| column.may_be_of(&other.family)) {
                 column.descend_from(other);
             }
-            if let Some(any) = left.get(column.family.as_str()).filter(|_| places[position].is_none()) {
-                column.former_names.extend(any.former_names.iter().cloned());
+            for (family, any) in left.iter().filter(|_| places[position].is_none()) {
+                if column.may_be_of(family) {
+                    column.former_names.extend(any.former_names.iter().cloned());
+                }
             }
         }
         thin(&mut column.former_names);

@@ -197,8 +197,11 @@ impl Rights {
                 let first = candidates.iter().find(|it| it.is_certain && it.rule.fits_table(twin));
                 first.map_or(&*DENIES_ALL, |it| &it.rule)
             };
-            let is_moved =
-                !former.is_second && former.name.catalog == name.catalog && former.name.schema != name.schema;
+            // A catalog that shows only one namespace has no spelling of its own for the former name.
+            let is_spelled_here = |twin: &TableName| twin.catalog == name.catalog;
+            let is_moved = former.is_of_another_schema
+                && !former.is_second
+                && (is_spelled_here(&former.name) || !former.twins.iter().any(is_spelled_here));
             let opens_schema = own.is_some_and(|rule| {
                 let came_along = |earlier| rule.is_moved_from(earlier, candidates.iter().map(|it| it.rule.grant()));
                 rule.table.fits_all() && !rule.accepts(&former.name) && !former.grants.iter().any(came_along)
