@@ -1,10 +1,12 @@
 """The audit log has one line for every statement, whatever became of it and of the nodes."""
 
+import contextlib
 import datetime as dt
 import json
 import math
 import os
 import socket
+import threading
 import time
 from urllib.parse import urlsplit
 
@@ -15,7 +17,7 @@ import trino
 from harness import Client, QueryFailed, wait_until
 from harness.cluster.security import Security
 from harness.services.gateway import Answer, Gateway
-from harness.services.s3 import s3_env
+from harness.services.s3 import s3_client, s3_env
 
 
 def audit_log(admin: Client) -> list[dict]:
@@ -225,3 +227,26 @@ def test_a_use_keeps_its_line_when_its_coordinator_is_killed(new_cluster, tpch, 
     cluster.add_coordinator()
     [line] = wait_until(lambda: audit_log(cluster.client()), "its line", timeout=30)
     assert (line["sql"], line["state"]) == ("USE holdfast.default", "complete")
+
+
+def test_a_day_of_many_small_objects_is_read_many_at_a_time_and_in_order(new_cluster, tables, s3):
+    """The gateway answers none of the first 32 reads before it has them all."""
+    store, day, together = s3.new_url(), dt.datetime.now(dt.UTC).date() - dt.timedelta(days=2), threading.Barrier(32)
+
+    def wait_for_the_others(request):
+        with contextlib.suppress(threading.BrokenBarrierError):
+            together.wait(60)
+        return request.forward()
+
+    with Gateway(s3.endpoint) as gateway:
+        client = new_cluster(tables, store=store, env=s3_env(gateway.url)).start(1, 0).client()
+        bucket, (_, name, folder, *_) = s3_client(s3.env), urlsplit(store)
+        for n in range(100):
+            key = f"{folder.strip('/')}/audit/{day}/{n:016x}-{0:016x}.jsonl"
+            bucket.put_object(Bucket=name, Key=key, Body=f'{{"id": "q{n}", "at": "noon"}}\n')
+        gateway.on(rf"^GET .*/audit/{day}/\S+jsonl", wait_for_the_others, 32)
+
+        lines = client.request("GET", f"/v1/audit/{day}").body.splitlines()
+
+    assert [json.loads(line)["id"] for line in lines] == [f"q{n}" for n in range(100)]
+    assert not together.broken

@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use chrono::{DateTime, NaiveDate, Utc};
+use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use holdfast_net::clock::wall_us;
 use holdfast_protocol::keys::AUDIT;
@@ -18,7 +19,10 @@ use super::line::{Line, SHORT_BYTES};
 use crate::history::INBOX;
 
 const EXTENSION: &str = "jsonl";
+/// Most objects are tiny, so a read takes some neighbours together.
 const READS_AT_ONCE: usize = 8;
+const MOST_OBJECTS_OF_A_READ: usize = 8;
+const MOST_BYTES_OF_A_READ: u64 = 1 << 20;
 
 pub struct Files(Arc<dyn ObjectStore>);
 
@@ -62,15 +66,14 @@ impl Files {
 
     /// The lines of one day, each once, about in the order in which they were written.
     pub async fn read(&self, day: NaiveDate) -> Result<impl Stream<Item = Result<Bytes>> + use<>> {
-        let keys = self.list(day).await?.into_iter().map(|object| object.location).sorted();
         let store = self.0.clone();
-        let texts = stream::iter(keys).map(move |key| {
+        let texts = stream::iter(in_reads(self.list(day).await?)).map(move |keys| {
             let store = store.clone();
-            async move { store.get(&key).await?.bytes().await }
+            async move { try_join_all(keys.iter().map(|key| async { store.get(key).await?.bytes().await })).await }
         });
         let mut seen = HashSet::<Identity>::new();
-        Ok(texts.buffered(READS_AT_ONCE).map_ok(move |text| {
-            let lines = text.split_inclusive(|&byte| byte == b'\n');
+        Ok(texts.buffered(READS_AT_ONCE).map_ok(move |texts| {
+            let lines = texts.iter().flat_map(|text| text.split_inclusive(|&byte| byte == b'\n'));
             let new = lines.filter(|line| serde_json::from_slice(line).map_or(true, |it| seen.insert(it)));
             new.flatten().copied().collect::<Vec<_>>().into()
         }))
@@ -91,6 +94,24 @@ impl Files {
         let objects = self.0.list(Some(&folder(day)));
         objects.try_filter(|object| std::future::ready(names_lines(&object.location))).try_collect().await
     }
+}
+
+/// The objects' keys in order, grouped as they are read.
+fn in_reads(objects: Vec<ObjectMeta>) -> Vec<Vec<Path>> {
+    let (mut reads, mut bytes) = (Vec::<Vec<Path>>::new(), 0);
+    for object in objects.into_iter().sorted_by(|a, b| a.location.cmp(&b.location)) {
+        bytes += object.size;
+        match reads.last_mut() {
+            Some(keys) if keys.len() < MOST_OBJECTS_OF_A_READ && bytes <= MOST_BYTES_OF_A_READ => {
+                keys.push(object.location)
+            }
+            _ => {
+                bytes = object.size;
+                reads.push(vec![object.location]);
+            }
+        }
+    }
+    reads
 }
 
 fn folder(day: NaiveDate) -> Path {
