@@ -1,7 +1,12 @@
 """Requests to a REST catalog that are late, repeated or unanswered, and for which its protocol has no condition."""
 
+import contextlib
+import json
+import re
+
 import pyarrow as pa
 import pytest
+from pyiceberg.exceptions import NoSuchNamespaceError
 
 from harness.known_issues import scene
 from harness.services.gateway import Answer, Request
@@ -174,3 +179,28 @@ def test_a_replayed_comment_on_a_whole_view_undoes_no_newer_one(lake):
         assert lake.run("COMMENT ON VIEW t IS 'new'") == "complete"
         late.forward()
     assert "COMMENT 'new'" in lake.direct("SHOW CREATE VIEW t")[0][0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/writes-replayed-drop-takes-the-next-table.md"
+)
+@pytest.mark.parametrize("replayed", [2, 3], ids=["hidden", "dropped"])
+def test_a_replayed_drop_leaves_the_next_table_of_its_name_alone(lake, replayed):
+    with scene():
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        assert lake.run("DROP TABLE t") == "complete"
+        lake.wait_until_tidy()
+        steps = ["^POST /v1/namespaces .*holdfast_private_", RENAME, "^DELETE .*/tables/"]
+        copies = [next(it for it in list(lake.gateway.seen) if re.search(step, str(it))) for step in steps]
+        lake.direct("CREATE TABLE t AS SELECT 2 AS n")
+        # No sweep can come between the copies.
+        for coordinator in lake.cluster.coordinators:
+            coordinator.kill()
+        for request in copies[:replayed]:
+            request.forward()
+        is_there = lake.other.table_exists((lake.schema, "t"))
+        # The catalog's server is shared, so the private namespace goes again.
+        copies[2].forward()
+        with contextlib.suppress(NoSuchNamespaceError):
+            lake.other.drop_namespace(json.loads(copies[0].body)["namespace"][0])
+    assert is_there
