@@ -9,6 +9,8 @@ Kind: promise. State: fixed.
 In the check, listing the writes' notes timed out for minutes on end, and coordinators lived for less than one. The store's log shows finished sweeps only 3 to 5 minutes after that write, and then not until it had expired.
 No log names single looks, so that this write's were all missed is inferred.
 
-**Fix.** A collector makes up for every look since the last sweep that any has finished, which the ledger knows. If none finishes before the query expires, such a file is an orphan, for `remove_orphan_files`.
+**Fix.** A collector makes up for every look since the last sweep that any has finished, which the ledger knows. And a failed listing no longer ends a sweep, which goes on with the writes that it knows or that have a verdict.
+If no sweep reaches the write before the query expires, such a file is an orphan, for `remove_orphan_files`.
 
-**Test.** `a_new_collector_makes_up_for_the_looks_of_sweeps_that_failed` in `crates/coordinator/src/collector/visits.rs`
+**Test.** `a_new_collector_makes_up_for_the_looks_of_sweeps_that_failed` in `crates/coordinator/src/collector/visits.rs`, and
+`tests/faults/test_collector.py::test_files_that_lost_go_though_the_notes_of_writes_cannot_be_listed`

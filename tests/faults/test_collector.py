@@ -4,7 +4,10 @@ import secrets
 from pathlib import Path
 
 from harness import Client, Cluster, wait_until
+from harness.services.gateway import Answer, Gateway
+from harness.services.s3 import s3_env
 from harness.system.files import matches
+from harness.workloads.lake import ALWAYS
 
 PAGED = "SELECT o_comment FROM orders WHERE o_orderkey < 20000"
 BRISK = {"sweep_seconds": 1, "retention_seconds": 2}
@@ -72,6 +75,19 @@ def test_files_that_lost_go_though_their_query_expired_before_any_sweep_got_ther
     wait_until(lambda: not loser.exists(), "the file to go", timeout=60)
     left = [cluster.folder / "ledger" / "verdict", cluster.folder / "store" / "writes" / query]
     wait_until(lambda: not any(matches(folder, "*") for folder in left), "its verdict and note to go")
+    assert winner.exists()
+
+
+def test_files_that_lost_go_though_the_notes_of_writes_cannot_be_listed(new_cluster, s3, tmp_path):
+    with Gateway(s3.endpoint) as gateway:
+        settings = {"sweep_seconds": 1, "catalog": f"w=warehouse:{tmp_path / 'w'}"}
+        cluster = new_cluster(None, store=s3.new_url(), env=s3_env(gateway.url), coordinator=settings).start(1, 1)
+        denial = Answer(403, b"<Error><Code>AccessDenied</Code></Error>")
+        gateway.on(r"^GET \S*prefix=\S*(/|%2F)writes", lambda _: denial, ALWAYS)
+        cluster.client().query("CREATE TABLE w.default.t AS SELECT 1 AS n")
+        [winner] = (tmp_path / "w").rglob("*.parquet")
+        (loser := winner.with_name("s9-t9-e1-a9_0.parquet")).write_text("rows")
+        wait_until(lambda: not loser.exists(), "the file to go")
     assert winner.exists()
 
 

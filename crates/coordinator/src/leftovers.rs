@@ -86,6 +86,8 @@ impl Leftovers {
     ) -> Result<(), QueryError> {
         // A note is written before its verdict, so it is listed after it.
         let verdicts = HashSet::<_>::from_iter(service.ledger.verdicts().await?);
+        // A listing that fails holds up no write that has a verdict.
+        let listed = self.notes.refresh(&*self.store).await.map_err(unavailable);
         let notes = self.notes.find(&*self.store, &verdicts).await.map_err(unavailable)?;
         let noted: HashSet<_> = notes.iter().filter_map(write_of).collect();
         let retention = Duration::from_secs(service.settings.retention_seconds);
@@ -114,7 +116,7 @@ impl Leftovers {
             sweep_each(needless, |(query, token)| async move { service.ledger.remove_verdict(&query, &token).await });
         let outcome = visited.await.and(removed.await.map_err(Into::into));
         Box::pin(self.outdated.sweep(service)).await;
-        outcome
+        outcome.and(listed)
     }
 
     async fn visit(

@@ -26,23 +26,28 @@ struct Known {
 }
 
 impl Notes {
-    /// Includes the note of each of these verdicts, if it has one.
-    pub async fn find(
-        &self,
-        store: &dyn ObjectStore,
-        verdicts: &HashSet<(QueryId, String)>,
-    ) -> Result<Vec<ObjectMeta>> {
+    /// Lists the notes, if that is due.
+    pub async fn refresh(&self, store: &dyn ObjectStore) -> Result<()> {
         let sweeps_left = self.0.lock().sweeps_until_listing.checked_sub(1);
         if let Some(sweeps_left) = sweeps_left {
             self.0.lock().sweeps_until_listing = sweeps_left;
-            let paths = verdicts.iter().map(|(query, token)| Path::from(keys::write(query, token)));
-            let unknown = paths.filter(|path| !self.0.lock().notes.contains_key(path)).collect();
-            sweep_each(unknown, |path| self.look_up(store, path)).await?;
         } else {
             let listing = store.list(Some(&keys::WRITES.into())).map_ok(|note| (note.location.clone(), note));
             let notes: HashMap<_, _> = listing.try_collect().await?;
             *self.0.lock() = Known { sweeps_until_listing: notes.len() / LISTED_PER_SWEEP, notes };
         }
+        Ok(())
+    }
+
+    /// The known notes, and that of each of these verdicts, if it has one.
+    pub async fn find(
+        &self,
+        store: &dyn ObjectStore,
+        verdicts: &HashSet<(QueryId, String)>,
+    ) -> Result<Vec<ObjectMeta>> {
+        let paths = verdicts.iter().map(|(query, token)| Path::from(keys::write(query, token)));
+        let unknown = paths.filter(|path| !self.0.lock().notes.contains_key(path)).collect();
+        sweep_each(unknown, |path| self.look_up(store, path)).await?;
         Ok(self.0.lock().notes.values().cloned().collect())
     }
 
@@ -69,7 +74,10 @@ async fn many_notes_are_listed_seldom_and_one_with_a_verdict_is_found_at_once() 
         }
     };
     let verdicts = HashSet::from([write(2000), write(9999)]);
-    let count = async || notes.find(&store, &verdicts).await.unwrap().len();
+    let count = async || {
+        notes.refresh(&store).await.unwrap();
+        notes.find(&store, &verdicts).await.unwrap().len()
+    };
     put(0..2000).await;
     assert_eq!(count().await, 2000);
     put(2000..2010).await;
