@@ -58,3 +58,10 @@ SELECT 1 a INTERSECT BY NAME SELECT 1 a; --> fails NOT_SUPPORTED: BY NAME
 -- An operand goes through the common type of each union that it is in.
 SELECT count(*) FROM (SELECT 16777217 UNION SELECT 16777216 UNION SELECT REAL '1' UNION SELECT 1e0); --> bigint | [[2]]
 SELECT 19.99 UNION ALL SELECT REAL '1' UNION ALL SELECT 1e0; --> double | [[19.989999771118164], [1.0], [1.0]]
+
+-- A recursion's column may be never NULL in both terms.
+WITH RECURSIVE t(n, v) AS (SELECT 1, 'root' UNION ALL SELECT n + 1, CASE WHEN n > 1 THEN 'leaf' ELSE 'node' END FROM t WHERE n < 3)
+SELECT v, count(*) FROM t GROUP BY v;
+--> varchar(4), bigint | [["root", 1], ["node", 1], ["leaf", 1]]
+WITH RECURSIVE t(n, v) AS (SELECT 1, 0 UNION ALL SELECT n + 1, coalesce(n, 0) FROM t WHERE n < 3) SELECT v FROM t UNION ALL SELECT 7;
+--> integer | [[0], [1], [2], [7]]

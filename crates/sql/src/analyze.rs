@@ -14,7 +14,9 @@ use crate::bind::{
 };
 use crate::exact_texts::mark_exact_texts;
 use crate::limits::Memory;
-use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize, share_scans};
+use crate::optimize::{
+    Capacity, avoid_cliffs, declare_recursions_nullable, guard_risky_conditions, optimize, share_scans,
+};
 use crate::pin::{pin, reached};
 use crate::plan::{Plans, SharedPlan};
 use crate::statement::{self, Description, Mode, Request, guards};
@@ -471,7 +473,7 @@ fn optimized(Bound { plans, columns, .. }: Bound, request: &Request, capacity: C
     plans.iter().try_for_each(limits::check_plan)?;
     let plans = share_scans(plans.optimize(optimize)?)?;
     let plans = plans.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
-    let plans = plans.rewrite(|plan, _| guard_risky_conditions(plan))?;
+    let plans = plans.rewrite(|plan, _| declare_recursions_nullable(guard_risky_conditions(plan)?))?;
     let Plans { root, shared, .. } = mark_exact_texts(plans, request.write.is_some())?;
     let all = || shared.iter().map(|shared| &shared.plan).chain([&root]);
     limits::check_constants(all())?;

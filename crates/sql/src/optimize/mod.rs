@@ -17,6 +17,7 @@ mod large_windows;
 mod metadata_aggregates;
 mod nested_keys;
 mod null_safe_keys;
+mod nullable_recursions;
 mod partition_conditions;
 mod patches;
 mod plain_choices;
@@ -53,6 +54,7 @@ use datafusion::optimizer::{Optimizer, OptimizerContext, OptimizerRule};
 
 pub use cardinality::{Estimate, column_index, position};
 use empty_scans::EliminateEmptyScans;
+pub use nullable_recursions::declare_recursions_nullable;
 pub use patches::ExactExpr;
 use patches::{
     EliminateCommonSubexpressionsSafely, ExtractKeysSafely, PushDownFilterSafely, WithoutDependencies,
