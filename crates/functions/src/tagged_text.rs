@@ -1,7 +1,7 @@
 //! Stored text that is not UTF-8, in a form that keeps it apart from all other text.
 //!
 //! It is the text with U+FFFD for its invalid bytes, and then a tag that spells the stored bytes. So it is equal only to
-//! the same bytes, and sorts where it would without the tag. Planning lets no function see it but [`untagged`].
+//! the same bytes, and sorts where it would without the tag. Planning lets no function see it but those here.
 
 use std::borrow::Cow;
 use std::sync::{Arc, LazyLock};
@@ -13,7 +13,9 @@ use data_encoding::HEXLOWER;
 use datafusion::common::Result;
 use datafusion::common::utils::take_function_args;
 use datafusion::logical_expr::{ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF};
+use holdfast_protocol::ErrorCode;
 
+use crate::error::error;
 use crate::{Registry, same_type};
 
 /// It sorts before all other characters.
@@ -23,8 +25,15 @@ const TAG_END: char = '\u{FDD0}';
 
 static UNTAGGED: LazyLock<Arc<ScalarUDF>> = LazyLock::new(|| same_type::function("$untagged", 1, remove_tags));
 
+static UNLESS_REPLACED: LazyLock<Arc<ScalarUDF>> =
+    LazyLock::new(|| same_type::function("$unless_replaced", 2, refuse_replacements));
+
+/// The message for such a text where its stored bytes are needed.
+pub const REFUSAL: &str = "a text is not UTF-8, so it cannot be compared or copied as it is; \
+    to have U+FFFD for its invalid bytes, write from_utf8(to_utf8(...)) around the column";
+
 pub(crate) fn register(registry: &mut Registry) {
-    registry.scalar_udfs.push(Arc::clone(&UNTAGGED));
+    registry.scalar_udfs.extend([&UNTAGGED, &UNLESS_REPLACED].map(|it| Arc::clone(it)));
 }
 
 /// Valid text gets no tag.
@@ -38,6 +47,24 @@ pub fn tagged(stored: &[u8]) -> Cow<'_, str> {
 /// The text as a result shows it.
 pub fn untagged(text: Expr) -> Expr {
     UNTAGGED.call(vec![text])
+}
+
+/// `text`, which was made of `origin`. It fails if that has a tag, and a U+FFFD has got into `text`.
+pub fn unless_replaced(text: Expr, origin: Expr) -> Expr {
+    UNLESS_REPLACED.call(vec![text, origin])
+}
+
+fn refuse_replacements(call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+    let [text, origin] = take_function_args(UNLESS_REPLACED.name(), call.args)?;
+    let views = |value: &ColumnarValue| Result::<_>::Ok(cast(&value.to_array(call.number_rows)?, &DataType::Utf8View)?);
+    let (texts, origins) = (views(&text)?, views(&origin)?);
+    let is_replaced = |(text, origin): (Option<&str>, Option<&str>)| {
+        origin.and_then(without_tag).is_some() && text.is_some_and(|it| it.contains(char::REPLACEMENT_CHARACTER))
+    };
+    if texts.as_string_view().iter().zip(origins.as_string_view()).any(is_replaced) {
+        return Err(error(ErrorCode::NotSupported, REFUSAL));
+    }
+    Ok(text)
 }
 
 fn without_tag(text: &str) -> Option<&str> {

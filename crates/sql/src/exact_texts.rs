@@ -11,6 +11,9 @@
 //!   Scan: town, street, note                   =>    Scan: town (tag), street (refuse), note
 //! ```
 //!
+//! A scan beneath a barrier also reads what the barrier hides, which must fail no reader. So its texts are tagged where they
+//! can be, and are refused only as they leave the barrier, or as its mask passes an invalid byte on.
+//!
 //! This is column lineage: from the leaves up, each value is traced to the columns whose text may be in it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -24,10 +27,10 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, TableScan};
 use holdfast_catalog::{InvalidText, has_files, may_be_replaced, with_exact_texts};
-use holdfast_functions::tagged_text::untagged;
-use itertools::Itertools;
+use holdfast_functions::tagged_text::{unless_replaced, untagged};
+use itertools::{Itertools, izip};
 
-use crate::plan::{Plans, SharedTable, build};
+use crate::plan::{Plans, SharedPlan, SharedTable, build};
 
 /// The functions that take several texts, or a collection of them, and never ask whether two are equal.
 #[rustfmt::skip]
@@ -51,26 +54,23 @@ const OF_WHOLE_TEXTS: &[&str] = &[
     "nullif", "only_row",
 ];
 
-/// Columns of tables, each by the name of its scan and its position.
+/// Columns of tables, each by the name of its scan and its position; or relays, by their positions in [`Lineage::relays`].
 type Sources = BTreeSet<(TableReference, usize)>;
+type Treatments = BTreeMap<(TableReference, usize), InvalidText>;
 
 /// `is_stored` says whether the query's rows go into a table.
 pub fn mark_exact_texts(plans: Plans, is_stored: bool) -> Result<Plans> {
     let mut lineage = Lineage::default();
-    for shared in &plans.shared {
-        let columns = shared.columns.iter().map(|position| (shared.id, *position)).zip(lineage.of_plan(&shared.plan)?);
-        lineage.shared.extend(columns);
-    }
+    let outputs: Vec<_> = plans.shared.iter().map(|shared| lineage.of_shared(shared)).try_collect()?;
     let result = lineage.of_plan(&plans.root)?;
     if is_stored {
         lineage.refused.extend(result.iter().flatten().cloned());
     }
-    let mut measures = std::mem::take(&mut lineage.measures);
+    let mut calls = std::mem::take(&mut lineage.calls);
     let treatments = lineage.treatments();
-    let has_tags = |sources: &Sources| sources.iter().any(|it| treatments.get(it) == Some(&InvalidText::Tag));
-    measures.retain(|_, measure| has_tags(&measure.sources));
+    calls.retain(|_, call| has_tags(&treatments, &call.sources));
     let mark = |plan| {
-        let mut plan = without_tags_in(plan, &measures)?;
+        let mut plan = without_tags_in(plan, &calls, &treatments)?;
         if let LogicalPlan::TableScan(scan) = &mut plan
             && let of_scan = ((scan.table_name.clone(), 0)..(scan.table_name.clone(), usize::MAX))
             && let exact = BTreeMap::from_iter(treatments.range(of_scan).map(|((_, position), it)| (*position, *it)))
@@ -81,36 +81,69 @@ pub fn mark_exact_texts(plans: Plans, is_stored: bool) -> Result<Plans> {
             scan.source = provider_as_source(table);
             return Ok(Transformed::yes(plan));
         }
-        Ok(Transformed::new_transformed(plan, !measures.is_empty()))
+        Ok(Transformed::new_transformed(plan, !calls.is_empty()))
     };
     let mut plans = plans.rewrite(|plan, _| plan.transform_up_with_subqueries(mark).data())?;
-
-    if result.iter().any(has_tags) {
-        let shown = |(column, sources): (Column, &Sources)| match has_tags(sources) {
-            true => build::named(untagged(column.clone().into()), column),
-            false => column.into(),
-        };
-        let columns = plans.root.schema().columns().into_iter().zip(&result).map(shown).collect();
-        plans.root = LogicalPlan::Projection(Projection::try_new(columns, plans.root.into())?);
+    for (shared, columns) in plans.shared.iter_mut().zip(outputs) {
+        shared.plan = handed_over(std::mem::take(&mut shared.plan), columns, &treatments)?;
     }
+    let columns = result.into_iter().map(|own| Output { own, read_as: Sources::new() }).collect();
+    plans.root = handed_over(plans.root, columns, &treatments)?;
     Ok(plans)
 }
 
-/// A call that takes one column's text and gives no text, such as `length(town)`.
-struct Measure {
-    column: Expr,
-    sources: Sources,
+fn has_tags(treatments: &Treatments, sources: &Sources) -> bool {
+    sources.iter().any(|it| treatments.get(it) == Some(&InvalidText::Tag))
 }
 
-fn without_tags_in(plan: LogicalPlan, measures: &HashMap<Expr, Measure>) -> Result<LogicalPlan> {
-    if measures.is_empty() || matches!(&plan, LogicalPlan::TableScan(scan) if is_stored(scan)) {
+/// A column of a plan: its sources within the plan, and those that its readers know it by.
+struct Output {
+    own: Sources,
+    read_as: Sources,
+}
+
+/// The plan with tags only in the columns whose readers want them.
+fn handed_over(plan: LogicalPlan, columns: Vec<Output>, treatments: &Treatments) -> Result<LogicalPlan> {
+    let loses_tags = |it: &Output| has_tags(treatments, &it.own) && !has_tags(treatments, &it.read_as);
+    if !columns.iter().any(loses_tags) {
         return Ok(plan);
     }
-    let untag = |part: Expr| match is_flat_call(&part).then(|| measures.get(&part)).flatten() {
-        Some(Measure { column, .. }) => {
-            part.map_children(|arg| Ok(Transformed::yes(if arg == *column { untagged(arg) } else { arg })))
-        }
-        None => Ok(Transformed::no(part)),
+    let value = |(name, output): (Column, &Output)| match Expr::from(name.clone()) {
+        column if !loses_tags(output) => column,
+        column if is_needed(treatments, &output.read_as) => build::named(unless_replaced(column.clone(), column), name),
+        column => build::named(untagged(column), name),
+    };
+    let values = plan.schema().columns().into_iter().zip(&columns).map(value).collect();
+    Projection::try_new(values, plan.into()).map(LogicalPlan::Projection)
+}
+
+fn is_needed(treatments: &Treatments, sources: &Sources) -> bool {
+    sources.iter().any(|it| treatments.contains_key(it))
+}
+
+/// A call that looks into the text of one column, and is kept from seeing its tags.
+#[derive(Default)]
+struct Call {
+    column: Expr,
+    sources: Sources,
+    /// Those that stand for its result, if that is a text.
+    relays: Sources,
+    needs_bytes: bool,
+}
+
+fn without_tags_in(plan: LogicalPlan, calls: &HashMap<Expr, Call>, treatments: &Treatments) -> Result<LogicalPlan> {
+    if calls.is_empty() || matches!(&plan, LogicalPlan::TableScan(scan) if is_stored(scan)) {
+        return Ok(plan);
+    }
+    let untag = |part: Expr| {
+        let Some(Call { column, relays, needs_bytes, .. }) = is_flat_call(&part).then(|| calls.get(&part)).flatten()
+        else {
+            return Ok(Transformed::no(part));
+        };
+        let given =
+            if *needs_bytes { unless_replaced(column.clone(), column.clone()) } else { untagged(column.clone()) };
+        let call = part.map_children(|arg| Ok(Transformed::yes(if arg == *column { given.clone() } else { arg })))?;
+        Ok(call.update_data(|it| if is_needed(treatments, relays) { unless_replaced(it, column.clone()) } else { it }))
     };
     let names = NamePreserver::new(&plan);
     let rewrite = |expr: Expr| {
@@ -144,8 +177,11 @@ struct Lineage {
     refused: Sources,
     /// Those that their own scan's filters need exactly.
     refused_in_filters: Sources,
-    /// By their calls.
-    measures: HashMap<Expr, Measure>,
+    calls: HashMap<Expr, Call>,
+    /// A relay is a source that stands for others: a text that leaves a barrier, or that a call makes within one. It can be
+    /// refused where it is, and then needs only tags of them. Each comes after the relays among its sources.
+    relays: Vec<Sources>,
+    is_in_barrier: bool,
     /// Of the materialized subplans, by id and column.
     shared: HashMap<(u32, usize), Sources>,
 }
@@ -158,12 +194,23 @@ struct Input {
 
 impl Lineage {
     /// Texts that meet are all tagged or all refused. A join's runtime filter could otherwise drop a row before its refusal.
-    fn treatments(self) -> BTreeMap<(TableReference, usize), InvalidText> {
-        let Self { mut compared, mut looked_into, mut refused, refused_in_filters, .. } = self;
+    fn treatments(self) -> Treatments {
+        let Self { mut compared, mut looked_into, mut refused, refused_in_filters, relays, .. } = self;
+        let mut needed: Sources = compared.iter().flatten().chain(&refused).cloned().collect();
+        for (position, sources) in relays.iter().enumerate().rev() {
+            if needed.contains(&relay(position)) {
+                needed.extend(compared.push_mut(sources.clone()).iter().cloned());
+            }
+        }
         looked_into.extend(refused.iter().chain(&refused_in_filters).cloned());
-        while let untaggable = compared.extract_if(.., |it| !it.is_disjoint(&looked_into)).flatten().collect_vec()
-            && !untaggable.is_empty()
-        {
+        loop {
+            for (position, sources) in relays.iter().enumerate() {
+                looked_into.extend((!sources.is_disjoint(&looked_into)).then(|| relay(position)));
+            }
+            let untaggable = compared.extract_if(.., |it| !it.is_disjoint(&looked_into)).flatten().collect_vec();
+            if untaggable.is_empty() {
+                break;
+            }
             looked_into.extend(untaggable.iter().cloned());
             refused.extend(untaggable);
         }
@@ -172,6 +219,30 @@ impl Lineage {
         treatments.extend(all(refused, InvalidText::RefuseAfterFilters));
         treatments.extend(all(refused_in_filters, InvalidText::Refuse));
         treatments
+    }
+
+    fn of_shared(&mut self, shared: &SharedPlan) -> Result<Vec<Output>> {
+        self.is_in_barrier = shared.is_barrier();
+        let (sources, mut outputs) = (self.of_plan(&shared.plan)?, Vec::new());
+        for (own, field, position) in izip!(sources, shared.plan.schema().fields(), &shared.columns) {
+            let is_relayed = self.is_in_barrier && !own.is_empty() && field.data_type().is_string();
+            let read_as = if is_relayed { self.new_relay(own.clone()) } else { own.clone() };
+            self.shared.insert((shared.id, *position), read_as.clone());
+            outputs.push(Output { own, read_as });
+        }
+        self.is_in_barrier = false;
+        Ok(outputs)
+    }
+
+    fn new_relay(&mut self, sources: Sources) -> Sources {
+        self.relays.push(sources);
+        [relay(self.relays.len() - 1)].into()
+    }
+
+    fn note_call(&mut self, expr: &Expr, column: &Expr, sources: &Sources) -> &mut Call {
+        let call = self.calls.entry(expr.clone()).or_insert_with(|| Call { column: column.clone(), ..Call::default() });
+        call.sources.extend(sources.iter().cloned());
+        call
     }
 
     /// The sources of each of its columns.
@@ -288,6 +359,7 @@ impl Lineage {
             return Ok(sources);
         }
         let shows_bytes = matches!(expr, Expr::ScalarFunction(call) if OF_BYTES.contains(&call.name()));
+        let column = only_text_column(expr, &operands, input);
         match expr.get_type(&input.schema) {
             Ok(result) if !result.is_binary() && !shows_bytes => {
                 let compares = compares_texts(expr, &operands, &input.schema);
@@ -295,15 +367,21 @@ impl Lineage {
                     self.compared.push(sources.clone());
                 }
                 if !keeps_texts_whole(expr, &operands, &result) {
-                    match measured_column(expr, &operands, input).filter(|_| !compares && !may_have_text(&result)) {
-                        Some(column) => {
-                            let blank = || Measure { column: column.clone(), sources: Sources::new() };
-                            self.measures.entry(expr.clone()).or_insert_with(blank).sources.extend(sources.clone());
+                    match column.filter(|_| !compares) {
+                        Some(column) if !may_have_text(&result) => _ = self.note_call(expr, column, &sources),
+                        Some(column) if self.is_in_barrier && result.is_string() => {
+                            let relay = self.new_relay(sources.clone());
+                            self.note_call(expr, column, &sources).relays.extend(relay.iter().cloned());
+                            return Ok(relay);
                         }
-                        None => self.looked_into.extend(sources.iter().cloned()),
+                        _ => self.looked_into.extend(sources.iter().cloned()),
                     }
                 }
                 sources.retain(|_| may_have_text(&result));
+            }
+            _ if let Some(column) = column.filter(|_| self.is_in_barrier) => {
+                self.note_call(expr, column, &sources).needs_bytes = true;
+                self.compared.push(std::mem::take(&mut sources));
             }
             _ => self.refused.append(&mut sources),
         }
@@ -312,12 +390,15 @@ impl Lineage {
 }
 
 /// The one operand of a flat call that has stored text, if that is a column of plain texts.
-fn measured_column<'a>(expr: &Expr, operands: &[&'a Expr], input: &Input) -> Option<&'a Expr> {
+fn only_text_column<'a>(expr: &Expr, operands: &[&'a Expr], input: &Input) -> Option<&'a Expr> {
     let has_sources = |it: &&Expr| it.try_as_col().is_some_and(|column| input.columns.contains_key(column));
     let column = operands.iter().copied().filter(has_sources).exactly_one().ok()?;
-    // `untagged` is nullable, and the plan's schemas must stay right.
-    let suits = is_flat_call(expr) && expr.nullable(&input.schema).ok()?;
-    (suits && column.get_type(&input.schema).ok()?.is_string()).then_some(column)
+    (is_flat_call(expr) && column.get_type(&input.schema).ok()?.is_string()).then_some(column)
+}
+
+fn relay(position: usize) -> (TableReference, usize) {
+    // The name of every scan has a number.
+    (TableReference::bare("relay"), position)
 }
 
 fn may_have_text(data_type: &DataType) -> bool {

@@ -7,7 +7,7 @@ use arrow::buffer::OffsetBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Fields};
 use arrow::error::ArrowError;
-use holdfast_functions::tagged_text::tagged;
+use holdfast_functions::tagged_text::{REFUSAL, tagged};
 use holdfast_tables::convert::{Conversion, cast_exactly};
 use holdfast_tables::invalid_text::InvalidText;
 use holdfast_tables::schema::Identity;
@@ -53,8 +53,6 @@ pub fn conform(
 
 /// Makes text of the type `target` from bytes.
 fn to_text(bytes: &ArrayRef, target: &DataType, invalid: InvalidText) -> Result<ArrayRef, ArrowError> {
-    const REFUSAL: &str = "a text is not UTF-8, so it cannot be compared or copied as it is; \
-        to have U+FFFD for its invalid bytes, write from_utf8(to_utf8(...)) around the column";
     let bytes = cast(bytes, &DataType::BinaryView)?;
     let values = || bytes.as_binary_view().iter();
     let texts = bytes.as_binary_view().clone().to_string_view().or_else(|_| match invalid {
