@@ -128,3 +128,12 @@ def test_a_renamed_hidden_column_stays_hidden_though_it_began_without_a_type(sta
     shutil.rmtree(tables / "t")
     assert read_with(0, tax_id=[None]) == [(1,)]
     assert read_with(1, tax_id=["secret"]) == [(1,), (1,)]
+
+
+def test_a_model_is_not_denied_for_the_name_that_dbt_sets_it_aside_under(start):
+    """A reader that a swap overtakes meets the table so too: as `t`, with a note of the other name."""
+    run, bob = start(PUBLISHED["only dbt's tables are denied"], "CREATE TABLE t AS SELECT 1 id")
+    run("ALTER TABLE t RENAME TO t__dbt_backup")
+    assert bob("TABLE t__dbt_backup") == DENIED
+    run("ALTER TABLE t__dbt_backup RENAME TO t")
+    assert bob("TABLE t") == [(1,)]

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
+from harness.known_issues import Submission
 from harness.services.gateway import Answer, Gateway
 from harness.services.s3 import s3_env
 from harness.system.wire import answers
@@ -231,6 +232,44 @@ def test_a_reader_by_trinos_protocol_gets_no_pages_of_two_timelines(new_cluster,
     (refusal,) = documents(second)
     assert refusal["error"]["errorName"] == "OUTPUT_LOST" and "data" not in refusal
     assert sorted(numbers(first)) == list(range(400_000))
+
+
+def test_an_old_ledger_loses_the_logs_of_queries_that_the_archive_has(new_cluster, tables, tmp_path):
+    cluster = new_cluster(tables, coordinator={"sweep_seconds": 1}).start(1, 0)
+    for query in ("cancelled", "live"):
+        cluster.client().submit("SELECT value FROM range(1)", id=query)
+    stop_and_back_up(cluster, tmp_path / "backup")
+    assert cluster.start(1, 0).client().cancel("cancelled")["state"] == "cancelled"
+    keys = [cluster.folder / "ledger" / table / "cancelled" for table in ("live", "ended")]
+    wait_until(lambda: not any(key.exists() for key in keys), "it to be archived")
+    kill_all(cluster)
+    restore(tmp_path / "backup/ledger", cluster.folder / "ledger")
+
+    cluster.adopt(accept_loss=True)
+
+    # A log would be believed whenever the archive is slow.
+    assert [key.name for key in cluster.folder.glob("ledger/live/[a-z]*")] == ["live"]
+    client = cluster.start(1, 1).client()
+    assert (client.status("cancelled")["state"], client.result("live").rows) == ("cancelled", [(0,)])
+
+
+def test_a_write_that_was_being_planned_in_the_backup_is_not_cancelled(new_cluster, s3, proxy, tmp_path):
+    cluster = new_cluster(None, env=proxy.env, coordinator={"catalog": f"w=warehouse:{s3.new_url()}"}).start(1, 1)
+    insert = "INSERT INTO w.default.t VALUES 1"
+    cluster.client().query("CREATE TABLE w.default.t (n bigint)")
+    proxy.hold("_catalog")
+    submission = Submission(cluster.urls()[0], insert, id="load")
+    wait_until(lambda: list(cluster.folder.glob("ledger/announced/load.*")), "its announcement")
+    stop_and_back_up(cluster, tmp_path / "backup")
+    assert submission.wait() == 0
+    proxy.release()
+    cluster.start(1, 1).client().query(insert, id="load")
+    kill_all(cluster)
+    restore_and_adopt(cluster, tmp_path / "backup")
+
+    client = cluster.start(1, 1).client()
+    assert client.request("DELETE", "/v1/queries/load").status == 404
+    assert client.query("TABLE w.default.t").rows == [(1,)]
 
 
 def test_adopting_again_finds_what_reached_the_store_after_the_first_time(new_cluster, tables, tmp_path):

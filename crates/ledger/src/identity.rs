@@ -112,7 +112,10 @@ impl Ledger {
             let new_id = hex::encode(rand::random::<[u8; 16]>());
             identity.earlier_ids.push(std::mem::replace(&mut identity.cluster_id, new_id));
             lost_runs = self.fit_archive_to_store().await?;
+            self.drop_logs_of_archived().await?;
             self.drop_acknowledgements_of_forgotten().await?;
+            // These writes may have been made since, so no cancel may forestall them.
+            self.forget_announcements(i64::MAX).await?;
             let unended = self.unended_queries().await?;
             let writes = unended.iter().filter_map(|log| log.acceptance.change.as_ref());
             identity.foreign_writes.extend(writes.map(|change| change.token.clone()));

@@ -117,6 +117,20 @@ impl Digest {
     }
 }
 
+/// Also removes the locks of a write whose token begins with `token`.
+fn removal_of_log(query: &QueryId, token: Option<&str>) -> Vec<Write> {
+    let mut deletions = Vec::from_iter(token.map(|token| Write::DeletePrefix(keys::lock(query, token))));
+    // The live key goes last: for as long as it is there, someone will come back to finish the job.
+    deletions.extend([
+        Write::DeletePrefix(keys::announced(query)),
+        Write::DeletePrefix(keys::log(query)),
+        Write::DeletePrefix(keys::overflow(query)),
+        Write::Delete(keys::owner(query)),
+        Write::Delete(keys::record(query, 0)),
+    ]);
+    deletions
+}
+
 impl Ledger {
     /// Replaces the records of an ended query by one small value, and takes it out of the live index. Anyone may do
     /// this, any number of times. A query that has not ended is left alone.
@@ -223,16 +237,7 @@ impl Ledger {
         if !self.has_archive() || matches!(remains, Remains::Tombstone { .. }) {
             then.push(Unaudited::of(log).put(self.has_archive()));
         }
-        let locks = log.acceptance.change.as_ref().map(|it| Write::DeletePrefix(keys::lock(query, &it.token)));
-        let mut deletions = Vec::from_iter(locks);
-        // The live key goes last: for as long as it is there, someone will come back to finish the job.
-        deletions.extend([
-            Write::DeletePrefix(keys::announced(query)),
-            Write::DeletePrefix(keys::log(query)),
-            Write::DeletePrefix(keys::overflow(query)),
-            Write::Delete(keys::owner(query)),
-            Write::Delete(keys::record(query, 0)),
-        ]);
+        let deletions = removal_of_log(query, log.acceptance.change.as_ref().map(|it| it.token.as_str()));
         then.extend(deletions.clone());
         let create =
             Create { key: keys::ended(query), value: format::encode(remains), then: then.clone(), ..Create::default() };
@@ -241,6 +246,18 @@ impl Ledger {
             Created::No => self.kv.write(then).await,
             Created::Unmet => self.kv.write(deletions).await,
         }
+    }
+
+    /// An old ledger beside a newer store has the logs of queries that have since ended and been archived. Reads do not wait
+    /// long for the archive if there is a log, so those would come to life again.
+    pub(crate) async fn drop_logs_of_archived(&self) -> Result<(), LedgerError> {
+        let version = self.latest_view().await?.version;
+        for query in self.live_queries().await? {
+            if self.find_archived(&query.id, version).await?.is_some() {
+                self.kv.write(removal_of_log(&query.id, Some(""))).await?;
+            }
+        }
+        Ok(())
     }
 
     /// What is left of a query, if it is retired.

@@ -471,6 +471,29 @@ mod tests {
     }
 
     #[test]
+    fn a_former_name_is_accepted_only_if_each_rule_that_may_decide_accepts_it() {
+        use crate::access::bindings::{FormerName, Past};
+        let rules: Rules = toml::from_str(
+            r#"rule = [
+                { schema = "hr", allow = [] },
+                { groups = ["guests"], schema = "pub", allow = ["read"] },
+                { schema = "pub", allow = ["read"], renamed_from = ["hr.*"] },
+            ]"#,
+        )
+        .unwrap();
+        let (old, new) = (TableName::new("lake", "hr", "pay"), TableName::new("lake", "pub", "pay"));
+        let (twins, grants) = (vec![old.clone()], Vec::new());
+        let former =
+            FormerName { name: old, twins, is_inherited: false, is_second: false, is_of_another_schema: true, grants };
+        let past = Past { former_names: vec![former], ..Past::default() };
+        let reads = [Some(Vec::new()), Some(vec!["guests".to_owned()]), None].map(|groups| {
+            let rights = rules.of(&User { groups, ..User::named("abe") });
+            rights.with_former_names(rights.on_table(Right::Read, &new, &[]).unwrap(), &new, &past).allows(Right::Read)
+        });
+        assert_eq!(reads, [true, false, false]);
+    }
+
+    #[test]
     fn several_rules_show_no_more_than_any_one_of_them() {
         let rules: Rules = toml::from_str(
             r#"rule = [

@@ -10,8 +10,8 @@ use itertools::Itertools;
 use super::{Right, Rights, Rule, Rules, Subject, Verdict};
 use crate::access::bindings::{FormerName, Grant, Past};
 
-/// dbt builds each model under its name with this added, and then renames it.
-const DBT_SUFFIX: &str = "__dbt_tmp";
+/// dbt builds each model under its name with the first of these added, and sets the last build aside under the second.
+const DBT_SUFFIXES: [&str; 2] = ["__dbt_tmp", "__dbt_backup"];
 
 /// Stands for the lack of a rule.
 static DENIES_ALL: LazyLock<Rule> = LazyLock::new(Rule::default);
@@ -28,7 +28,7 @@ impl Rule {
     }
 
     /// Whether this rule, which decides on the former name, still holds under the present one, on which `own` decides.
-    /// `model` is what dbt has renamed the table to, if the former name is the one that it was built under.
+    /// `model` is the table's name as a model of dbt's, if the former name is one of dbt's temporary ones.
     fn follows(&self, former: &FormerName, model: Option<&TableName>, name: &TableName, own: Option<&Rule>) -> bool {
         if former.is_second {
             return self.restricts_tables() && !self.fits_table(name);
@@ -181,14 +181,15 @@ impl Rights {
     }
 
     fn following(&self, former: &FormerName, name: &TableName, past: &Past) -> Vec<&Rule> {
-        let (mut rules, model) = (Vec::new(), model_built_as(&former.name, name, past));
+        let (mut rules, model) = (Vec::new(), model_of(&former.name, name, past));
         for candidates in &self.0 {
             let deciding = |name| {
                 let fitting = candidates.iter().filter(move |it| it.rule.fits_table(name));
                 fitting.take_while_inclusive(|it| !it.is_certain).map(|it| &it.rule)
             };
             let own = deciding(name).last();
-            if !own.is_some_and(|rule| rule.accepts(&former.name)) {
+            let is_accepted = own.is_some() && deciding(name).all(|rule| rule.accepts(&former.name));
+            if !is_accepted {
                 rules.extend(deciding(&former.name).filter(|rule| rule.follows(former, model, name, own)));
             }
             // What no rule opened, or only one for all schemas, is no more open in a schema that is open as a whole. A rule
@@ -204,7 +205,7 @@ impl Rights {
                 && (is_spelled_here(&former.name) || !former.twins.iter().any(is_spelled_here));
             let opens_schema = own.is_some_and(|rule| {
                 let came_along = |earlier| rule.is_moved_from(earlier, candidates.iter().map(|it| it.rule.grant()));
-                rule.table.fits_all() && !rule.accepts(&former.name) && !former.grants.iter().any(came_along)
+                rule.table.fits_all() && !is_accepted && !former.grants.iter().any(came_along)
             });
             let general = former.twins.iter().map(first_for);
             if is_moved
@@ -221,9 +222,9 @@ impl Rights {
     }
 }
 
-/// The name that dbt gave the table after building it as `former`. The table may have been renamed again since.
-fn model_built_as<'a>(former: &TableName, name: &'a TableName, past: &'a Past) -> Option<&'a TableName> {
-    let model = former.table.strip_suffix(DBT_SUFFIX)?;
+/// The model of dbt's for which `former` is a temporary name, if the table has ever had that model's name.
+fn model_of<'a>(former: &TableName, name: &'a TableName, past: &'a Past) -> Option<&'a TableName> {
+    let model = DBT_SUFFIXES.iter().find_map(|suffix| former.table.strip_suffix(suffix))?;
     let earlier = past.former_names.iter().filter(|it| !it.is_inherited && !it.is_second).map(|it| &it.name);
     std::iter::once(name).chain(earlier).find(|it| it.schema == former.schema && it.table == model)
 }
