@@ -5,6 +5,7 @@ import re
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 
 import pyarrow as pa
 import pytest
@@ -16,7 +17,9 @@ from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from harness.workloads.shared_files import needed_files, on_disk
 from harness.workloads.writes import init_warehouse
 from tests.faults.test_clones import age
+from tests.faults.test_rest_commits import kill_owner_at
 from tests.faults.test_restored_writes import Scene
+from tests.test_shared_files import EXPIRE, deny, missing
 
 
 def test_a_copy_keeps_the_files_of_a_write_whatever_the_totals_of_later_snapshots_say(tmp_path, iceberg_rest):
@@ -127,3 +130,33 @@ def test_an_expiry_that_the_storage_denies_to_one_coordinator_is_made_by_another
         query = denied.submit("ALTER TABLE w.default.t EXECUTE expire_snapshots(retention_threshold => '0s')")
         status = denied.wait_ended(query["id"])
         assert (status["state"], status["stats"]["takeovers"] > 0) == ("complete", True), status
+
+
+@pytest.mark.parametrize("obstacle", ["denial", "outage"])
+@pytest.mark.parametrize("catalog", ["local", "lake"])
+def test_a_successor_commits_no_expiry_whose_check_fails(tmp_path, iceberg_rest, catalog, obstacle):
+    """The first owner dies in its check, or through REST with its request on its way."""
+    iceberg_rest.clear()
+    with Gateway(iceberg_rest.url) as third:
+        more = [f"local=warehouse:{tmp_path}/local", f"third={third.url}"]
+        with lake_cluster(tmp_path, iceberg_rest.url, more_catalogs=more) as own:
+            lake = Lake(*own, iceberg_rest.pyiceberg())
+            schema = f"{catalog}.{lake.schema if catalog == 'lake' else 'default'}"
+            lake.direct(f"CREATE TABLE {schema}.t AS SELECT 1 AS n", f"TRUNCATE TABLE {schema}.t")
+            lake.direct("CREATE TABLE u (n int)")
+            files = {on_disk(path) for (path,) in lake.direct(f'SELECT manifest_list FROM {schema}."t$snapshots"')}
+            last = "^POST .*remove-snapshots" if catalog == "lake" else r"^GET \S+/tables/u "
+            query = kill_owner_at(lake, f"ALTER TABLE {schema}.t {EXPIRE}", last, arrives=False)
+            late = next(it for it in reversed(lake.gateway.seen) if re.search(last, str(it), re.DOTALL))
+            if obstacle == "denial":
+                third.on(r"^GET \S+/tables/u ", deny, ALWAYS)
+            else:
+                third.on("^GET ", lambda _: Answer.of_catalog(503, "ServiceUnavailableException"), ALWAYS)
+            port = urlsplit(next(node for node in lake.cluster.nodes if node.role == "coordinator").url).port
+            lake.cluster.add_coordinator(port=port)
+            error = lake.client.wait_ended(query)["error"]
+            assert error["code"] == ("PERMISSION_DENIED" if obstacle == "denial" else "COMMIT_CONFLICT"), error
+            assert "'third" in error["message"]
+            late.forward()
+            kept = {on_disk(path) for (path,) in lake.direct(f'SELECT manifest_list FROM {schema}."t$snapshots"')}
+            assert len(files) == 2 and files <= kept and not missing(files)

@@ -35,10 +35,22 @@ impl Catalog {
         write: &TableWrite,
         expiry: &Expiry,
     ) -> Result<Settled, Unsettled> {
-        if commit.is_unsent()
-            && let Err(error) = self.check_can_purge(commit, write, expiry).await
-        {
-            return self.gate(commit).retry_or_refuse(commit, error).await;
+        let mut files = commit.files.clone();
+        if let Err(error) = self.check_can_purge(commit, write, expiry).await {
+            let outcome = self.gate(commit).retry_or_refuse(commit, error).await;
+            if commit.is_unsent() {
+                return outcome;
+            }
+            // An earlier try may have been made, or may yet be. Given an error for files, the commit settles that, and sends no expiry.
+            files = Err(match outcome {
+                Err(Unsettled::NotSent(error) | Unsettled::InDoubt(error)) => error,
+                // The code of an outage would have it wait.
+                Ok(Settled { verdict: Verdict::Refused(error), .. }) if will_pass(&error) => {
+                    QueryError { code: ErrorCode::CommitConflict, ..error }
+                }
+                Ok(Settled { verdict: Verdict::Refused(error), .. }) => error,
+                Ok(_) => internal("a check that has failed is tried again or refused"),
+            });
         }
         let mut intent = commit.intent.clone();
         if let Operation::Write(write) = &mut intent.operation
@@ -46,7 +58,7 @@ impl Catalog {
         {
             expiry.in_use = Some(Arc::new(commit.fence.in_use(commit.intent).await?));
         }
-        let sparing = Commit { intent: &intent, files: commit.files.clone(), note: commit.note.clone(), ..*commit };
+        let sparing = Commit { intent: &intent, files, note: commit.note.clone(), ..*commit };
         let settled = self.commit_to_metastore(&sparing).await?;
         if settled.verdict != Verdict::Applied {
             return Ok(settled);
@@ -105,7 +117,9 @@ impl Catalog {
     async fn check_can_purge(&self, commit: &Commit<'_>, write: &TableWrite, expiry: &Expiry) -> Result<()> {
         let (intent, storage) = (commit.intent, &self.readers.storage);
         commit.files.clone()?;
-        if let Whereabouts::Here(table) = self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await? {
+        if let Whereabouts::Here(table) = self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await?
+            && !intent.is_in(&table)
+        {
             let table = Arc::<TableMetadata>::from(table);
             self.gate(commit).check_neighbours(write.files(storage), table.clone()).await?;
             write.files(storage).check_deletable(&table).await?;
