@@ -137,3 +137,47 @@ def test_a_model_is_not_denied_for_the_name_that_dbt_sets_it_aside_under(start):
     assert bob("TABLE t__dbt_backup") == DENIED
     run("ALTER TABLE t__dbt_backup RENAME TO t")
     assert bob("TABLE t") == [(1,)]
+
+
+@pytest.mark.parametrize("readers", ["users = []", "groups = []", 'groups = ["*"]'])
+def test_a_rule_that_was_not_for_bob_does_not_open_a_moved_table(start, readers):
+    rules = f'{{ {readers}, schema = "hr", allow = ["read"] }}, {{ users = ["bob"], schema = "pub", allow = ["read"] }}'
+    run, bob = start(rules, *PAY)
+    assert bob("TABLE hr.pay") == DENIED
+    run("ALTER TABLE hr.pay RENAME TO pub.pay")
+    assert bob("TABLE pub.pay") == DENIED
+
+
+@pytest.mark.parametrize("reads_between", [True, False], ids=["control", "nobody reads v in between"])
+def test_a_mask_holds_when_an_inner_view_gains_a_table_that_then_changes(start, reads_between):
+    run, bob = start(
+        MASK,
+        "CREATE TABLE us AS SELECT 'Reno' city, 'b@x' email",
+        "CREATE TABLE eu AS SELECT 'Oslo' city, 'a@x' email",
+        "CREATE VIEW mid AS SELECT * FROM us",
+        "CREATE VIEW v AS SELECT city, email FROM mid",
+    )
+    assert bob("TABLE v") == [("Reno", "*")]
+    run("CREATE OR REPLACE VIEW mid AS SELECT * FROM us UNION ALL SELECT * FROM eu")
+    if reads_between:
+        assert bob("TABLE v ORDER BY 1") == [("Oslo", "*"), ("Reno", "*")]
+    run("ALTER TABLE eu DROP COLUMN city")
+    run("ALTER TABLE eu ADD COLUMN town varchar")
+    assert "a@x" not in str(bob("TABLE v"))
+
+
+@pytest.mark.parametrize("by_dbt", [False, True], ids=["control", "built by dbt"])
+def test_a_published_model_stays_published_when_dbt_builds_it_again(start, by_dbt):
+    rules = '{ schema = "staging", allow = ["read"], hidden_columns = ["x"] },'
+    rules += '{ schema = "crm", allow = ["read"], renamed_from = ["staging.t"] }'
+    run, bob = start(rules, "CREATE SCHEMA staging", "CREATE SCHEMA crm")
+    run(f"CREATE TABLE staging.t{'__dbt_tmp' * by_dbt} AS SELECT 1 id, 2 x")
+    if by_dbt:
+        run("ALTER TABLE staging.t__dbt_tmp RENAME TO staging.t")
+    run("ALTER TABLE staging.t RENAME TO crm.t")
+    assert bob("TABLE crm.t") == [(1, 2)]
+    run("CREATE TABLE crm.t__dbt_tmp AS SELECT 1 id, 2 x")
+    run("ALTER TABLE crm.t RENAME TO crm.t__dbt_backup")
+    run("ALTER TABLE crm.t__dbt_tmp RENAME TO crm.t")
+    run("DROP TABLE crm.t__dbt_backup")
+    assert bob("TABLE crm.t") == [(1, 2)]

@@ -6,6 +6,7 @@ Kind: promise. State: open.
 **Showed.** `PERMISSION_DENIED`, though no name had changed its meaning. So does dropping a column that `reused_names` had accepted. `8a86cb85` let them read.
 Two columns of one type that change places in a table that is made anew, or in a folder whose oldest file goes, are taken for each other.
 A table that is loaded under the staging name of an unrelated one is taken for a rebuild of that, since `RENAME t TO old` and a new `t` look the same.
+A view with a star in a union is refused if a table beneath lost one column and gained another before it was first seen.
 A column also leaves `*` if its new name is put in `only_columns` before a rename, and its old one is taken out afterwards: that looks like a hidden column renamed into the list.
 
 **Cause.** A column that pushes another from its place may be that one under a new name. The guess outlives the column, and a column that only comes back is taken for its neighbour.

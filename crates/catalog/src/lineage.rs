@@ -109,11 +109,15 @@ struct Evidence<'a> {
 }
 
 impl Lineage {
-    /// Of a table that is seen for the first time. Only the former names that its earlier schemas prove count. The
-    /// positions of its columns are taken to be those that its rules and views were written for.
+    /// Of a table that is seen for the first time. Only what its earlier schemas prove counts.
     pub fn of(pinned: &dyn TableProvider, concerns: Concerns) -> Self {
         let mut lineage = Self::default().through_schemas(pinned, false, concerns);
-        lineage.columns.iter_mut().for_each(|column| column.has_moved = false);
+        // SQL that goes by positions and was written before a mere drop has too few columns now, and fails.
+        let first = iceberg_metadata_of(pinned).and_then(|table| table.schemas().min_by_key(|it| it.schema_id()));
+        let mut first_ids = first.into_iter().flat_map(|schema| schema.as_struct().fields()).map(|field| field.id);
+        if lineage.columns().all(|column| first_ids.any(|id| column.id == Some(id))) {
+            lineage.columns.iter_mut().for_each(|column| column.has_moved = false);
+        }
         lineage
     }
 

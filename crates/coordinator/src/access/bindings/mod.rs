@@ -53,8 +53,9 @@ struct Binding {
 pub struct Grant {
     /// Its patterns for the catalog, the schema and the table.
     pub place: [String; 3],
-    /// Its patterns for users and groups. Empty if it is for everybody.
-    pub audience: Vec<String>,
+    /// Its patterns for users and for groups. With neither, it is for everybody.
+    pub users: Option<Vec<String>>,
+    pub groups: Option<Vec<String>>,
 }
 
 impl Binding {

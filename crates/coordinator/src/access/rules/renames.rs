@@ -45,19 +45,22 @@ impl Rule {
     }
 
     fn grant(&self) -> Grant {
-        let audience = self.users.iter().chain(&self.groups).flatten().cloned().collect();
-        Grant { place: [&self.catalog, &self.schema, &self.table].map(|it| it.0.clone()), audience }
+        let place = [&self.catalog, &self.schema, &self.table].map(|it| it.0.clone());
+        Grant { place, users: self.users.clone(), groups: self.groups.clone() }
     }
 
     /// Whether it may be the rule that `earlier` tells of, in a new place. `all` are those that it is one of.
     fn is_moved_from(&self, earlier: &Grant, mut all: impl Iterator<Item = Grant>) -> bool {
         let Subject { user, groups } = &*self.subject;
+        let names = |patterns: &Option<Vec<String>>, name: &str| {
+            patterns.iter().flatten().any(|pattern| matches_pattern(pattern, name))
+        };
         // That one allowed this very user. To have some other user in common is not enough.
-        let has_user = |it: &String| groups.iter().flatten().chain([user]).any(|name| matches_pattern(it, name));
-        (self.grant().audience == earlier.audience
-            || earlier.audience.is_empty()
-            || earlier.audience.iter().any(has_user))
-            && all.all(|grant| grant.place != earlier.place)
+        let was_for_user = (&earlier.users, &earlier.groups) == (&self.users, &self.groups)
+            || earlier.users.is_none() && earlier.groups.is_none()
+            || names(&earlier.users, user)
+            || groups.iter().flatten().any(|group| names(&earlier.groups, group));
+        was_for_user && all.all(|grant| grant.place != earlier.place)
     }
 
     fn accepts(&self, former: &TableName) -> bool {
@@ -181,7 +184,7 @@ impl Rights {
     }
 
     fn following(&self, former: &FormerName, name: &TableName, past: &Past) -> Vec<&Rule> {
-        let (mut rules, model) = (Vec::new(), model_of(&former.name, name, past));
+        let (mut rules, model) = (Vec::new(), model_of(former, name, past));
         for candidates in &self.0 {
             let deciding = |name| {
                 let fitting = candidates.iter().filter(move |it| it.rule.fits_table(name));
@@ -223,10 +226,14 @@ impl Rights {
 }
 
 /// The model of dbt's for which `former` is a temporary name, if the table has ever had that model's name.
-fn model_of<'a>(former: &TableName, name: &'a TableName, past: &'a Past) -> Option<&'a TableName> {
-    let model = DBT_SUFFIXES.iter().find_map(|suffix| former.table.strip_suffix(suffix))?;
-    let earlier = past.former_names.iter().filter(|it| !it.is_inherited && !it.is_second).map(|it| &it.name);
-    std::iter::once(name).chain(earlier).find(|it| it.schema == former.schema && it.table == model)
+fn model_of<'a>(former: &FormerName, name: &'a TableName, past: &'a Past) -> Option<&'a TableName> {
+    let model = DBT_SUFFIXES.iter().find_map(|suffix| former.name.table.strip_suffix(suffix))?;
+    let earlier = past
+        .former_names
+        .iter()
+        .filter(|it| (former.is_inherited || !it.is_inherited) && !it.is_second)
+        .map(|it| &it.name);
+    std::iter::once(name).chain(earlier).find(|it| it.schema == former.name.schema && it.table == model)
 }
 
 impl Verdict<'_> {
