@@ -8,13 +8,16 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [An old disk of etcd passes `holdfast check-disk` if it lacks only the last second before every coordinator stopped](cluster-old-disk-passes-its-check.md)
 - **Open:** [A ledger that goes back in time together with its store, or by about a second, is not refused and forgets accepted queries](faults-rewind-without-a-witness.md)
 - **Open:** [With `allow-unsafe-ddl=true`, SeaweedFS's catalog can lose tables when a rename or a schema's drop is raced or late](writes-15-seaweedfs-renames-race.md)
-- **Open:** [A table in a folder of tables loses its imported files if that folder's disk is not mounted on the coordinator](writes-empty-mount-point-of-tables.md)
+- **Open:** [A table in a folder of tables loses its imported files if the coordinator has started without that folder's disk](writes-empty-mount-point-of-tables.md)
 - **Open:** [A table that imports or registers files just as they are being deleted is left without them](writes-import-races-a-deletion.md)
+- **Open:** [A REST table that 0.3 created still loses its metadata files by count, if its server does not name folders after tables](writes-old-table-loses-metadata-files.md)
+- **Open:** [On a REST catalog, a gateway that replays several answered requests of a `DROP` hides or drops the next table or view of that name](writes-replayed-drop-takes-the-next-table.md)
 - **Open:** [A new ledger confirms writes to a warehouse that has gone back to an older backup](writes-restored-warehouse-forks.md)
 - [While a coordinator of 0.2 was left, the new fleet's statements got no row in the history](archive-upgrade-loses-history.md)
 - [The Python client could fail over to a copy of its cluster that was made since it last asked, and write there](clients-python-fails-over-to-a-copy.md)
 - [The Python client failed over to an earlier copy of its cluster, and wrote there](clients-python-fails-over-to-an-earlier-copy.md)
 - [The Python client failed over to another cluster, read its rows and wrote to its tables](clients-python-fails-over-to-another-cluster.md)
+- [The shell dropped a tab from a string that was pasted while a query ran](clients-shell-drops-a-pasted-tab.md)
 - [The shell dropped statements that were typed or pasted while a query ran](clients-shell-drops-lines-typed-ahead.md)
 - [A member of etcd that was started on an old copy of its disk could vote, and confirmed queries could then be lost](cluster-old-disk-votes.md)
 - [`holdfast adopt --move` and coordinators accepted a store that was older than the ledger](cluster-older-store-is-accepted.md)
@@ -135,7 +138,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [The console made a write twice after a gateway's error in JSON](clients-gateway-error-passes-for-a-refusal.md)
 - [Trino's clients timed out while a statement was planned, and its write was made afterwards](clients-slow-planning-outlasts-trinos-clients.md)
 - [A repeated write whose body stalled got a final 400, and then took effect](clients-stalled-repeat-gets-400.md)
+- [After `adopt --accept-loss`, a cancelled `INSERT` was made if the archive was slow](cluster-old-ledger-revives-an-archived-query.md)
 - [After a restore, a write by Trino's protocol that had been made was audited as cancelled, or made again](cluster-restore-calls-a-write-cancelled.md)
+- [After a restore, a write by Trino's protocol that had been made was called cancelled if the backup lacked it](cluster-restore-lacks-a-made-write.md)
+- [After a restore, a cancel answered `cancelled` for a write that had been made](cluster-restored-announcement-is-cancelled.md)
 - [The console dropped a cancel in silence when its view was left](console-cancel-is-dropped.md)
 - [A double click on the console's Run, a held key or a reload made a write twice](console-run-repeats-a-write.md)
 - [A folder ledger that was restored from a backup by hard links was not refused, and a write was made twice](faults-backup-by-hard-links.md)
@@ -188,6 +194,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`to_pandas` cast a column to the type of another of the same name](clients-to-pandas-twin-names.md)
 - [A view's columns lost their capitals](clients-view-loses-capitals.md)
 - [The shell, JSON and Python lost the zones of values and of parameters](clients-zones-are-lost.md)
+- [A Trino client that went on reading after a restore got rows twice, missed others, and was told `FINISHED`](cluster-trino-cursor-across-a-restore.md)
 - [After a restore, a query that was sent again took up the outputs and acknowledgements of its first run](cluster-two-lives-of-one-id.md)
 - [The console dropped the sign of `-0.0`, and reordered fields and keys](console-changes-values.md)
 - [The console showed the first rows of a failed query, and a partial list of queries, as if they were whole](console-failed-result-looks-whole.md)
@@ -343,6 +350,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A row filter read an invoker's view under the restricted user's own filters](security-filter-reads-a-view-as-its-reader.md)
 - [An idle fleet's metrics told any user what was pruned beneath a view](security-fleet-figures.md)
 - [The first bindings of rules lost some former names, and closed some sound tables](security-gaps-in-the-first-bindings.md)
+- [A rule for all schemas that allowed only reading, or only writing, did not follow a moved table](security-general-rule-stays-behind.md)
 - [A reader's condition took a view's computed key of grouping sets down to the hidden rows](security-grouping-sets-cross-the-barrier.md)
 - [A file of rules was applied half written if its writer stalled](security-half-written-rules.md)
 - [The error of a broken view named tables and columns that its reader is denied](security-hints-within-views.md)
@@ -355,6 +363,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [An error for lack of memory named a hidden partition](security-memory-error-names-a-partition.md)
 - [Errors and a plan named hidden columns, their values and denied tables](security-names-of-hidden-things.md)
 - [Filters and masks went by the wrong column beneath a view, in a folder, and in a table that was made anew](security-names-shift-without-a-schema.md)
+- [A closed table that was moved to a namespace was readable through a catalog of only that namespace](security-namespace-catalog-opens-a-moved-table.md)
 - [A `NATURAL JOIN` named a hidden column in its error](security-natural-join-names-a-hidden-column.md)
 - [During an upgrade, an old coordinator showed a barrier's errors](security-old-coordinator-shows-errors.md)
 - [`"$path"` showed the values of a hidden partition column once that was dropped](security-path-shows-a-dropped-column.md)
@@ -369,11 +378,15 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A view ran as an admin who shared its owner's name, and a token could leave its groups untold](security-rights-of-a-name.md)
 - [Users, rules and limits that `tar` unpacked with their folder never took effect](security-rules-unpacked-by-tar.md)
 - [A symbolic link or a second catalog gave a denied table another name](security-second-names.md)
+- [A member of a provider's group escaped its limits through a service, or with a token that does not tell its groups](security-service-escapes-a-groups-limits.md)
+- [Through a service, a member of a group read a moved table that the group's rule did not accept](security-service-sheds-a-former-name.md)
 - [Session tokens were in errors and logs](security-session-tokens-in-errors.md)
+- [A moved table opened to all readers of its new schema if one of them could read its old one](security-shared-reader-opens-a-moved-table.md)
 - [A token with fewer groups read the results that took more](security-token-with-fewer-groups.md)
 - [A token without the claim of groups escaped the rules against its user's groups](security-token-without-groups.md)
 - [Whether a view failed told a hidden row's values, by `try` of arithmetic on nanoseconds](security-try-of-nanosecond-arithmetic.md)
 - [A rule on a server's table does not hold where a folder or another URL reaches its files](security-two-metastores-one-table.md)
+- [A hidden column showed under a new name if its first file had only nulls in it](security-untyped-column-sheds-its-rule.md)
 - [Without a cluster secret, anybody got the credentials that a catalog vends](security-vended-credentials-for-strangers.md)
 - [Whether a view failed still told a hidden row's values, by functions that were believed not to fail](security-view-fails-by-an-unlisted-function.md)
 - [Whether a view's own expression failed told the values of a hidden row](security-view-fails-on-hidden-row.md)
@@ -384,7 +397,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`current_groups()` was always empty, and `current_schema` within a view was the view's](sql-current-groups-is-empty.md)
 
 ## A node ends
-- **Open:** [A query that has each owner killed only after 3 s, after a task has finished, or before the claim is written can still end them all](security-query-kills-its-owners-late.md)
+- **Open:** [A query that has its owners killed without a word can end seven coordinators, or any number if each kill comes late](security-query-kills-its-owners-late.md)
 - **Open:** [One user can run a coordinator out of memory by requesting pages of over a thousand queries at once, each with megabytes of SQL](security-waiting-requests-hold-logs.md)
 - [In an upgrade, the archive began while a coordinator of 0.2 was alive](archive-begins-beside-an-old-coordinator.md)
 - [A copy that was given its original's store condemned the original](cluster-copy-condemns-its-original.md)
@@ -426,7 +439,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 ## A query or a node is stuck
 - **Open:** [Under heavy overload a coordinator accepts more queries than it can finish before their clients give up](promises-overload-is-refused-late.md)
 - **Open:** [While one user attacks a cluster, another's statements and reads of the audit log can take over half a minute](security-siege-slows-other-users.md)
-- **Open:** [An outer join or `EXISTS` on either of two keys tries every pair of rows, and can run to the time limit](sql-outer-join-on-either-key.md)
+- **Open:** [An outer join or `EXISTS` on either of two keys tries every pair of rows if its condition may fail, and can run to the time limit](sql-outer-join-on-either-key.md)
 - [Failed writes by Trino's protocol locked their user out for an hour](clients-failed-writes-lock-their-user-out.md)
 - [A Python cursor that was used again waited behind its own unread results](clients-reused-cursor-waits-behind-itself.md)
 - [An etcd at its quota was never compacted, so the documented cure failed](cluster-full-etcd-is-not-compacted.md)
@@ -482,6 +495,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Statements that have waited for a planning thread compute on long after their clients have gone](security-12-waiting-to-be-planned-has-no-deadline.md)
 - [One user's statements take all places for planning](security-13-one-user-fills-planning.md)
 - [A statement with 60,000 sort keys is planned for minutes, past the limit of 30 s](security-22-lowering-has-no-deadline.md)
+- [Ten minutes of a busy cluster's audit log took up to 25 s to read](security-audit-log-is-read-slowly.md)
 - [A manifest list of 300 KB kept a coordinator's core for many minutes](security-avro-values-of-no-size.md)
 - [Under a rule on columns, a wide table that was rebuilt with new names could never be read or dropped again](security-binding-outgrows-the-ledger.md)
 - [One user's requests for a Trino query's last document stopped a coordinator for everybody](security-last-document-is-unbounded.md)
@@ -506,14 +520,11 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 ## Other promises
 - **Open:** [`EXPLAIN (TYPE VALIDATE)` passes a few statements that are then refused](clients-validate-passes-some-refusals.md)
 - **Open:** [A task that crashes its worker while there is neither an owner nor a store can take more than three workers](faults-crash-that-nobody-hears-of.md)
-- **Open:** [The last coordinator fails a harmless query whose four owners were lost within seconds of each other](faults-last-survivor-fails-a-harmless-query.md)
 - **Open:** [Concurrent queries do not share their scans of row groups of only a few thousand rows, which costs time](faults-small-row-groups-not-shared.md)
 - **Open:** [The ledger keeps a binding for each restricted table that another engine has dropped, or each overwrite of its folder](growth-bindings-of-vanished-tables.md)
-- **Open:** [Readers that have waited for an input can together hold more than their query's limit on memory](promises-blocked-readers-pass-the-memory-limit.md)
 - **Open:** [A flood's refusal is 503 in place of 429 if one user has more than 64 MiB of requests waiting for 10 s](promises-long-flood-gets-503.md)
 - **Open:** [Queries that come to several coordinators within a second can exceed `queries_at_once`](promises-queries-that-start-together.md)
 - **Open:** [Each reclaim adds a little to the CPU time of a broadcast join, so that many can pass a tight limit](promises-reclaims-still-add-cpu-time.md)
-- **Open:** [Without a limit on scans or CPU, a query's status can lack a stage that was read early](promises-status-misses-a-stage-read-early.md)
 - **Open:** [A user can exceed `queries_at_once` if a running query has had no coordinator for 40 s, or all have been restarted](promises-unclaimed-query-is-not-counted.md)
 - **Open:** [`tasks_rerun` can be too low if a query loses its owner and its workers at once](promises-unrecorded-launches.md)
 - **Open:** [A rebuild that adds a column just before a filtered one of its type locks filtered readers out, even if the next takes it back](security-false-alarms-of-rebuilds.md)
@@ -532,6 +543,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [A write that is taken over as it commits, and then fails, leaves its files for an hour or two, and after a denial its table's private name too](writes-private-name-awaits-a-lease.md)
 - **Open:** [In SeaweedFS's catalog, `DROP SCHEMA ... CASCADE` fails a query that is still reading one of its tables after 45 s](writes-seaweedfs-cascade-and-a-reader.md)
 - **Open:** [A REST table that its server cannot load, as after its folder was deleted, cannot be dropped](writes-unloadable-table-cannot-be-dropped.md)
+- **Open:** [With vended credentials, a dropped table's files can stay for good if the storage or the coordinator fails just after the drop](writes-vended-drop-leaves-files.md)
 - **Open:** [Trino cannot read a view that Holdfast created with a `char(n)`, a time with over six digits, or syntax that Trino lacks](writes-views-that-trino-cannot-read.md)
 - [After a restore, queries whose archived results were missing told the operator to run `holdfast adopt` again](archive-adopt-is-advised-in-vain.md)
 - [A script stopped at a byte order mark that only comments or a semicolon followed](clients-byte-order-mark-is-a-statement.md)
@@ -544,7 +556,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A JDBC connection with 85 open prepared statements got HTTP 431 for every query](clients-many-open-statements.md)
 - [`to_pandas` fails for an `interval year to month`](clients-months-do-not-reach-pandas.md)
 - [A new Python connection gave up on a paused coordinator, despite `retry_seconds`](clients-new-connection-gives-up-early.md)
+- [A NULL row with a `timestamp with time zone` in it gave `INTERNAL` to Trino's clients](clients-null-row-with-a-zoned-time.md)
 - [The shell drops pasted statements that follow one of its own commands](clients-paste-after-a-command.md)
+- [A write through Trino's protocol outlasted `query_max_run_time` while a table's bucket was down](clients-trino-write-outlasts-its-run-time.md)
 - [`EXPLAIN (TYPE VALIDATE)` refuses some statements that run, and passes some that are refused](clients-validate-disagrees-with-running.md)
 - [A coordinator whose port refused connections during a short pause was taken to have exited](cluster-closed-port-passes-for-an-exit.md)
 - [A coordinator whose first reading of the ledger's clock came late dated its queries up to 5 s early](cluster-late-clock-dates-early.md)
@@ -586,6 +600,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A worker whose disk was full kept a bad file from being blamed](faults-full-disk-blocks-a-verdict.md)
 - [A `.DS_Store` in the ledger's folder stopped the audit log for good](faults-hidden-file-stops-the-audit-log.md)
 - [An idle worker's heartbeat could come so late that it counted as a laggard](faults-idle-worker-beats-late.md)
+- [The last coordinator failed a harmless query whose four owners were lost within seconds of each other](faults-last-survivor-fails-a-harmless-query.md)
 - [A query whose file was overwritten failed with a sick worker's `PERMISSION_DENIED`](faults-last-witness-names-the-error.md)
 - [The loss of one worker failed a query for good with `MEMORY_LIMIT_EXCEEDED`, though each of its tasks fitted](faults-loss-fails-a-query-for-memory.md)
 - [Workers whose endpoint has other versions of a table's files fail a query with `SNAPSHOT_GONE` while the sound worker is away](faults-misled-workers-fail-a-query.md)
@@ -607,6 +622,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Outputs of a sound worker were made again because its link was full](faults-slow-holder-loses-its-outputs.md)
 - [A write took up to a minute to find the one worker that had its warehouse's mount](faults-slow-search-for-a-sound-worker.md)
 - [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)
+- [Three plain kills of coordinators with small budgets failed a query with `OUT_OF_MEMORY`](faults-small-budgets-fail-a-query.md)
 - [A stage that reads thousands of small saved outputs crawls while workers are lost every few seconds](faults-small-outputs-are-restored-slowly.md)
 - [A query failed for a file that only a spare output needed](faults-spare-output-without-its-file.md)
 - [Saved outputs are made again if the store answers for its names and gives no data for 10 s](faults-store-without-its-data-passes.md)
@@ -640,6 +656,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Audit lines, expiry and the removal of files waited behind the deletion of every expired page](promises-28-audit-waits-behind-the-sweep.md)
 - [With `AWS_SKIP_SIGNATURE`, the collector asked the cloud's metadata service for credentials](promises-29-unsigned-store-asks-for-credentials.md)
 - [A read that got 503 while its catalog was down can get 429 when it is sent again](promises-429-after-503.md)
+- [Readers that had waited for an input could together hold more than their query's limit on memory](promises-blocked-readers-pass-the-memory-limit.md)
 - [A statement failed for good if a catalog's bucket refused only the coordinator that it reached](promises-bucket-refuses-one-coordinator.md)
 - [A write that a Trino client cancels just as it starts could have two lines in the audit log](promises-cancelled-write-has-two-lines.md)
 - [A page that was collected while it was read got `OUTPUT_LOST`, and not its query's own error](promises-collected-page-is-called-lost.md)
@@ -661,6 +678,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A quick read by Trino's protocol becomes two queries, with two bills, if etcd answers late](promises-quick-read-accepted-twice.md)
 - [Reclaims made a broadcast join pass its limit on CPU time](promises-reclaims-count-against-cpu.md)
 - [A write failed for good if the store refused its owner alone, or only once](promises-refused-owner-fails-rest-write.md)
+- [Without a limit on scans or CPU, a query's status could lack a stage that was read early](promises-status-misses-a-stage-read-early.md)
 - [An ended query had no audit line for as long as its owner alone was without the store](promises-storeless-owner-keeps-ended-queries.md)
 - [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)
 - [Joins with a catalog that hangs took all of a user's planning threads](promises-stuck-joins-take-all-threads.md)
@@ -675,14 +693,20 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A type of over 16 levels gives `INTERNAL`, or a view that cannot be read](security-24-deep-types.md)
 - [An admin could not explain a user's view over a view with columns hidden from that user](security-admin-cannot-explain.md)
 - [A file that was added to a masked folder could lock its readers out](security-appended-file-is-a-swap.md)
+- [Text that is not UTF-8 failed a reader from whom a row filter or a mask hid it](security-hidden-invalid-text-fails-a-reader.md)
 - [`SHOW TABLES` listed a folder that is denied by a link within it](security-listed-despite-a-link-within.md)
+- [A table that dbt had built could not be moved or renamed without locking its readers out](security-moved-model-is-locked.md)
 - [With rules, one folder that could not be read stopped the tables of all catalogs](security-one-folder-stops-all-catalogs.md)
+- [With dbt's temporary tables denied, a read that a swap overtook failed with `PERMISSION_DENIED`](security-overtaken-reader-is-denied.md)
 - [A table under two names at once was taken for a renamed one, which locked restricted readers out](security-second-name-is-taken-for-a-rename.md)
 - [Three everyday rebuilds locked restricted readers out](security-sound-rebuilds-lock-readers-out.md)
+- [A masked view with `SELECT *` in a union was refused though no column had moved under its rule](security-star-over-a-cte-is-refused.md)
 - [Planning panicked on a lambda that gives a boolean key of an outer join](sql-10-lambda-on-join-key.md)
 - [A condition failed for a row that `EXISTS`, or a condition to its left, drops](sql-21-condition-fails-for-dropped-row.md)
 - [A grouped `sum` of decimals failed although its total fits](sql-22-sum-overflows-on-the-way.md)
 - [An `ASOF` join on a key of doubles failed with a message about DataFusion's operator](sql-asof-on-a-float.md)
+- [A join without keys failed for a row that an earlier condition drops, if the value that it compares is never NULL](sql-bound-that-is-never-null-fails-early.md)
+- [Queries failed as ambiguous if a table had a column named like `phone#2` or `__partial_0`](sql-column-has-an-internal-name.md)
 - [A condition on the key of an outer join failed for a value that only the other table has](sql-condition-meets-the-other-table.md)
 - [A window partitioned by a float or a map can raise an error, such as a division by zero, for a partition that an outer `WHERE` excludes](sql-condition-on-a-partition-of-floats.md)
 - [A condition on a key of floats or maps did not keep an aggregate from failing for a group that it drops](sql-condition-on-a-shown-key.md)
@@ -696,10 +720,12 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`x IN ((SELECT ...), NULL) OR x > ...` is refused if `x` needs a cast](sql-in-list-with-subquery-and-null.md)
 - [A cast to `timestamp(9)` of a date after 2261 failed the query, though a join drops its row](sql-limit-fails-for-a-dropped-row.md)
 - [`JOIN ... USING ("$path")` failed with `COLUMN_NOT_FOUND`](sql-path-in-using.md)
+- [A recursion was refused if a column was never NULL, and its step made that with `CASE` or `coalesce`](sql-recursion-is-never-null.md)
 - [The regular expression `(?:(?i)$)+` was called invalid](sql-regex-repeats-flags-and-an-anchor.md)
 - [A correlated scalar subquery raised an error for a row that matched no outer row](sql-scalar-subquery-fails-for-another-key.md)
 - [`t ANTI JOIN u` without `LEFT` or an alias was refused if `t` was named only outside its `ON`, or was not the first table](sql-semi-join-without-alias.md)
 - [`UNNEST` above a correlated subquery failed with "Non-unnested column must exist in output schema"](sql-unnest-over-renamed-column.md)
+- [An aggregate of a correlated subquery failed the query though nothing read it](sql-unread-aggregate-fails-a-subquery.md)
 - [A column that nothing reads failed a correlated aggregate](sql-unused-column-fails-a-correlated-aggregate.md)
 - [A window over the elements of an `unnest` in the same `SELECT` was refused](sql-window-over-elements.md)
 - [Four kinds of Iceberg table that Spark or PyIceberg wrote failed with `CORRUPT_FILE`](tables-20-valid-tables-called-corrupt.md)
@@ -715,6 +741,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [One `Int128` column of Polars' makes its whole table `CORRUPT_FILE`](tables-int128-makes-a-table-corrupt.md)
 - [A valid file with an array of maps in Parquet's old two-level layout failed with `CORRUPT_FILE`](tables-legacy-array-of-maps.md)
 - [No Iceberg table into which DuckDB 1.4 had inserted could be read](tables-manifest-header-of-duckdb.md)
+- [A text that is not UTF-8 was refused if it was both a key and measured, as by `length`](tables-measured-key-is-refused.md)
 - [An equality delete on a field of a struct was refused](tables-nested-equality-keys.md)
 - [One text that was not UTF-8 failed a whole `GROUP BY` or join on its column](tables-one-bad-byte-fails-a-grouping.md)
 - [A slow catalog was taken for one that is down](tables-slow-catalog-taken-for-down.md)
@@ -761,6 +788,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Through REST, a `DROP SCHEMA ... CASCADE` within ten minutes of a `COMMIT_UNKNOWN` in that schema can stop half way](writes-held-back-cascade-is-half-made.md)
 - [Through REST, a `CREATE TABLE` that was taken over and failed keeps its schema from being dropped for an hour or two](writes-hidden-table-blocks-a-drop.md)
 - [Writes do not renew vended credentials that the store refuses](writes-keep-refused-credentials.md)
+- [A file that landed after its write had ended stayed for good, if sweeps failed for long and the collector then changed](writes-late-file-outlasts-failed-sweeps.md)
 - [An expiry fails for good if the storage refuses only its coordinator](writes-local-denial-fails-an-expiry.md)
 - [A coordinator that is paused for over a minute while it plans can accept a query whose files an expiry has deleted](writes-long-pause-loses-a-snapshot.md)
 - [Through REST, one worker that lacked the mount failed a third of all `CREATE TABLE AS`](writes-new-table-without-the-mount.md)
@@ -781,7 +809,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`expire_snapshots` kept the latest snapshots if its coordinator's clock was behind, and said nothing](writes-slow-clock-expires-nothing.md)
 - [After an outage of the catalog, a write can wait for minutes if only some coordinators reach it again](writes-slow-round-after-an-outage.md)
 - [A statement that took over a minute to be accepted lost its snapshot to an expiry](writes-slow-submission-loses-its-snapshot.md)
+- [An unfinished manifest list in a damaged table stopped the upkeep of every other table](writes-stray-list-stops-deletion.md)
 - [A file with a Latin-1 name in a folder of tables stopped expiry in every catalog](writes-stray-name-stops-expiry.md)
+- [An expiry that its check held back was committed unchecked by its next owner](writes-successor-expires-unchecked.md)
 - [Through REST, a write to a version 1 table without a UUID is tried in vain, and fails as retryable](writes-table-without-a-uuid.md)
 - [After an outage of a REST catalog, a write's private tag or name stayed for good, and its rows could not be erased](writes-unknown-commit-keeps-its-tag.md)
 - [A table that had broken long ago stopped the deletion of files that it could not have](writes-unreadable-table-stops-deletion.md)
