@@ -133,3 +133,35 @@ def read_beside_a_cascade_on_seaweedfs(new_cluster, s3, until):
 
 def test_a_schema_on_seaweedfs_waits_for_a_reader_of_a_quarter_of_a_minute(new_cluster, s3):
     assert read_beside_a_cascade_on_seaweedfs(new_cluster, s3, lambda _, seconds: seconds > 15) == ["complete"] * 2
+
+
+def test_a_successor_drops_no_table_of_a_schema_on_seaweedfs_that_a_query_reads(tmp_path, s3):
+    def has_waited(node):
+        return any("could not commit yet" in line and drop in line for line in node.process.log.read_text().split("\n"))
+
+    other, url, env = rest_catalog(s3)
+    with lake_cluster(tmp_path, url, s3.env | env) as own:
+        lake, cluster = Lake(*own, other), own[0]
+        cluster.add_coordinator()
+        cluster.wait_ready()
+        lake.direct("CREATE TABLE t AS SELECT * FROM UNNEST(sequence(1, 9)) u(n)")
+        [worker] = cluster.workers
+        worker.kill()
+        cluster.wait_until_gone(worker)
+        reader, drop = lake.submit("SELECT sum(n % 7) FROM t"), lake.submit(f"DROP SCHEMA {lake.schema} CASCADE")
+        owner = cluster.node(lake.client.status(drop)["owner"])
+        [peer] = [node for node in cluster.coordinators if node is not owner]
+        wait_until(lambda: has_waited(owner), "the drop to wait")
+        owner.kill()
+        wait_until(lambda: has_waited(peer) or lake.client.status(drop)["state"] != "running", "the successor's try")
+        cluster.add_worker()
+        assert (lake.ending(reader), lake.ending(drop)) == ("complete", "complete")
+
+
+def test_a_schema_on_seaweedfs_loses_no_table_if_it_has_the_files_of_one_that_has_moved(tmp_path, s3):
+    other, url, env = rest_catalog(s3)
+    with lake_cluster(tmp_path, url, s3.env | env) as own:
+        lake = Lake(*own, other)
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n", "CREATE TABLE moved AS SELECT 2 AS n")
+        lake.direct("CREATE SCHEMA elsewhere", "ALTER TABLE moved RENAME TO elsewhere.moved")
+        assert (lake.run(f"DROP SCHEMA {lake.schema} CASCADE"), lake.contents()) == ("SCHEMA_NOT_EMPTY", {"t": [1]})

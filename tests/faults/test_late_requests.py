@@ -1,5 +1,7 @@
 """A late or replayed request to a REST catalog neither revives its statement nor undoes a newer one."""
 
+import contextlib
+
 import pyarrow as pa
 import pytest
 import requests
@@ -458,3 +460,23 @@ def test_a_view_can_be_replaced_by_ones_with_other_columns(lake):
         assert lake.run(f"CREATE OR REPLACE VIEW t AS SELECT {columns}") == "complete"
         assert lake.run(f"COMMENT ON COLUMN t.n IS '{n}'") == "complete"
         assert lake.direct("SELECT n FROM t") == [(n,)]
+
+
+@pytest.mark.parametrize(
+    ("change", "rival"),
+    [
+        ("CREATE OR REPLACE VIEW t AS SELECT 2 AS n", "DROP VIEW t"),
+        ("COMMENT ON VIEW t IS 'x'", "ALTER VIEW t RENAME TO u"),
+    ],
+)
+def test_a_view_is_not_taken_away_by_its_own_cluster_while_it_is_changed(lake, change, rival):
+    def let_the_rival_try(request):
+        rivals.append(lake.submit(rival))
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: lake.client.status(rivals[0])["state"] == "complete", "it to overtake", timeout=2)
+        return request.forward()
+
+    rivals = []
+    lake.direct("CREATE VIEW t AS SELECT 1 AS n")
+    lake.gateway.on(CHANGE_OF_VIEW, let_the_rival_try)
+    assert (lake.run(change), lake.ending(rivals[0])) == ("complete", "complete")

@@ -171,7 +171,7 @@ impl RestCatalog {
     }
 
     /// One that `counts`, and that a catalog of folders would delete with this folder.
-    pub(super) async fn table_within(&self, folder: &str, counts: fn(&Place) -> bool) -> Result<Option<Place>> {
+    pub(super) async fn table_within(&self, folder: &str, counts: impl Fn(&Place) -> bool) -> Result<Option<Place>> {
         let namespaces = self.namespaces(false).await?.into_iter().map(|it| it.join(LEVEL_SEPARATOR));
         let folder = format!("{}/", folder.trim_end_matches('/'));
         for namespace in namespaces {
@@ -180,7 +180,7 @@ impl RestCatalog {
                 places => places?,
             };
             let load = |place| async move { (self.load_at(Kind::Table, &place).await, place) };
-            let loads = Vec::from_iter(places.into_iter().filter(counts).map(load));
+            let loads = Vec::from_iter(places.into_iter().filter(&counts).map(load));
             let mut loads = stream::iter(loads).buffer_unordered(LOADS_AT_ONCE);
             while let Some((loaded, place)) = loads.next().await {
                 match loaded {

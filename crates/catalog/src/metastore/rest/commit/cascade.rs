@@ -13,13 +13,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use holdfast_commit::Note;
+use holdfast_commit::{Note, Place, is_private};
 use holdfast_protocol::{ErrorCode, Lock, QueryError};
 use holdfast_tables::error::Result;
 use holdfast_tables::storage::Storage;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::super::RestCatalog;
+use super::super::place::levels_of;
 use super::tidy;
 use crate::write::gate::{Gate, InUse, Queries, Subject, allows_deletion};
 use crate::write::{Commit, Ended, Fence, Files, Identity, Intent, Kind, Operation, Settled, Unsettled, Verdict};
@@ -62,12 +63,18 @@ pub async fn run(
     members: &Members,
 ) -> Result<Settled, Unsettled> {
     let has_waited = whole.lasted > READERS_GRACE || whole.is_overdue;
-    let overrules = has_waited && catalog.client.seaweed_bucket().await.is_ok_and(|it| it.is_some());
-    let gate = if overrules { Gate { queries: &Overruled, ..gate } } else { gate };
-    if whole.is_unsent()
+    let is_seaweed = async || catalog.client.seaweed_bucket().await.is_ok_and(|it| it.is_some());
+    let gate = if has_waited && is_seaweed().await { Gate { queries: &Overruled, ..gate } } else { gate };
+    // A step is noted before it moves anything, so without a note no earlier owner has begun, unless the ledger has forgotten.
+    if (whole.is_unsent() || (whole.note.is_empty() && is_seaweed().await))
         && let Err(error) = Box::pin(check_folder_may_go(catalog, storage, gate, whole.intent, members)).await
     {
-        return gate.retry_or_refuse(whole, error).await;
+        return Ok(match gate.retry_or_refuse(whole, error).await? {
+            Settled { verdict: Verdict::Refused(error), .. } if whole.may_be_restored => {
+                whole.intent.unknown(&error.message)
+            }
+            settled => settled,
+        });
     }
     let first = Note::decode(&whole.note).map_err(Unsettled::InDoubt)?.step;
     let steps = steps(whole.intent, members);
@@ -97,9 +104,7 @@ async fn check_folder_may_go(
     whole: &Intent,
     members: &Members,
 ) -> Result<()> {
-    if catalog.client.seaweed_bucket().await?.is_none() {
-        return Ok(());
-    }
+    let Some(bucket) = catalog.client.seaweed_bucket().await? else { return Ok(()) };
     let is_member = |uuid: &String| members.values().any(|it| it.uuid.eq_ignore_ascii_case(uuid));
     for step in steps(whole, members) {
         let Operation::Drop(Identity { kind: Kind::Table, uuid, .. }) = &step.operation else { continue };
@@ -115,6 +120,15 @@ async fn check_folder_may_go(
             );
             return Err(QueryError::new(ErrorCode::SchemaNotEmpty, why));
         }
+    }
+    // A table that was renamed out of the schema keeps its files there.
+    let namespace = catalog.home_of(whole)?.namespace;
+    let is_elsewhere = |it: &Place| it.namespace != namespace && !is_private(&it.namespace) && !is_private(&it.name);
+    let folder = format!("s3://{bucket}/{}", levels_of(&namespace).join("."));
+    if let Some(table) = catalog.table_within(&folder, is_elsewhere).await? {
+        let why =
+            format!("schema '{whole}' still has the files of {}.{}", levels_of(&table.namespace).join("."), table.name);
+        return Err(QueryError::new(ErrorCode::SchemaNotEmpty, why));
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 //! A rename leaves no receipt. If its answer is lost, only where its table is can tell what became of it, so nothing
 //! else may move that until then. Nor does the drop of a schema, so no other statement creates or drops that meanwhile.
 //! A comment on a view's column writes the whole version again, so no statement may replace that view meanwhile.
+//! And only a view can show that its change was made, so none is dropped or renamed during one.
 //!
 //! SeaweedFS needs more, since it looks and then acts with no lock of its own. It renames by copying an entry and then
 //! clearing the source. Two renames to one name lose a table. One that meets any other change to its source leaves two
@@ -32,7 +33,7 @@ pub async fn needed(catalog: &RestCatalog, intent: &Intent) -> Result<Vec<Lock>>
     let home = Some((intent.schema.as_str(), intent.name.as_str()));
     // A table's files may be in the folder of any schema, so none is dropped while a name comes or goes.
     let (alone, among_names) = (lock(home, &intent.token), lock(None, "names"));
-    // A view's version has a lock apart from that on its name, for which drops and renames need not wait.
+    // A view's version has a lock apart from that on its name, which all its changes share.
     let on_version = |group: &str| Lock { name: !alone.name, ..lock(home, group) };
     Ok(match &intent.operation {
         Operation::Rename { to_schema, to_name, .. } if !is_seaweed => {
@@ -44,8 +45,10 @@ pub async fn needed(catalog: &RestCatalog, intent: &Intent) -> Result<Vec<Lock>>
             let each = members.keys().map(|name| lock(Some((&intent.schema, name)), "drops"));
             each.chain([alone]).chain(is_seaweed.then(|| lock(None, "schemas"))).collect()
         }
-        Operation::CommentOnView { .. } if !is_seaweed => vec![on_version(&intent.token)],
-        Operation::PutView { replaces: true, .. } if !is_seaweed => vec![on_version("replacements")],
+        Operation::CommentOnView { .. } if !is_seaweed => vec![lock(home, "changes"), on_version(&intent.token)],
+        Operation::PutView { replaces: true, .. } if !is_seaweed => {
+            vec![lock(home, "changes"), on_version("replacements")]
+        }
         _ if !is_seaweed => Vec::new(),
         Operation::Nothing | Operation::RemoveOrphans(_) => Vec::new(),
         Operation::Write(write) if !matches!(write.base, Base::New(_)) => vec![lock(home, "commits")],
