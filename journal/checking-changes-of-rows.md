@@ -95,6 +95,22 @@ The failed hour also had 11 time-outs and too few expired snapshots. Those are n
 | The audit log unread in the attacker's siege | The read broke off 21 s into the next siege, which stalls the store of the coordinator that it had asked. It was due 12 s before that siege. Why it was so slow is not known. |
 | A `DROP` that took 33 s in the attacker's siege | Four of its submissions passed the client's 8 s, as did others through the REST catalog then. Why is not known. |
 
+## The harsh runs of `41e9b630`
+Each had 600 s of churn and the sieges, on 14 cores of a shared machine whose load was 50 to 200. No row was wrong or lost, and each caught its 182 forgeries.
+
+| seed | queries | writes | faults | verdict |
+|---:|---:|---:|---:|---|
+| 47002 | 6,479 | 1,936 | 534 | **Failed**, with 10 violations |
+| 50901 | 6,216 | 1,894 | 537 | **Failed**, with 2 violations |
+
+| seed | violations | cause |
+|---:|---|---|
+| 47002 | Nine statements did not find a view | [The gateway replayed two requests of an earlier `DROP`](bugs/writes-replayed-drop-takes-the-next-table.md), which hid the view until a sweep. That stays open, and can fail any harsh run. |
+| 47002 | The audit log was read in seven sieges of eight | [Every read took 13 to 25 s](bugs/security-audit-log-is-read-slowly.md), and one ran into the next siege. Mended since. |
+| 50901 | One submission got 403, which two checkers count | [Its coordinator alone was refused, and then the store went down](bugs/promises-denial-is-final-in-an-outage.md). Mended since. |
+
+Neither run had a late statement, a late expiry or a private name, as earlier ones with these seeds had. The check was not changed.
+
 ## The changes to the checkers since 0.2
 - **Looser than it had to be, and mended:** where a statement of a race had ended unknown, each name could be explained by another order. So a rename could lose its table under both names
   unnoticed. Now one order must explain the reads in turn, and a forgery shows that.

@@ -8,6 +8,9 @@ import pytest
 import holdfast
 from harness import Client, paths, wait_until
 from harness.known_issues import Submission
+from harness.services.gateway import Answer, Gateway
+from harness.services.s3 import s3_env
+from harness.workloads.lake import ALWAYS
 
 SQL = "SELECT count(*) FROM nation"
 
@@ -81,6 +84,20 @@ def test_a_denial_of_the_tables_bucket_is_final_only_if_peers_get_it_too(new_clu
     assert Submission(refused.url, SQL).wait() == 503
     sound.kill()
     assert Submission(refused.url, SQL).wait() == 403
+
+
+def test_a_denial_of_a_coordinators_key_is_not_final_while_the_store_is_down(new_cluster, tpch_on_s3, s3):
+    with Gateway(s3.endpoint) as gateway:
+        [url] = new_cluster(tpch_on_s3, store=s3.new_url(), env=s3_env(gateway.url)).start(1, 1).urls()
+
+        def submit_while_the_marker_gets(answer: Answer | None) -> int | None:
+            gateway.clear()
+            gateway.on("^GET .*/cluster/pairing ", lambda request: answer or request.forward(), ALWAYS)
+            gateway.on("^GET .*nation", lambda _: Answer(403), ALWAYS)
+            return Submission(url, SQL).wait()
+
+        assert submit_while_the_marker_gets(Answer(503)) == 503
+        wait_until(lambda: submit_while_the_marker_gets(None) == 403, "the denial to be final")
 
 
 def test_a_peer_with_other_rules_casts_no_doubt_on_a_denial(cluster_with_users, security, write_table, tmp_path):

@@ -175,6 +175,11 @@ impl Ledger {
         let probe = timeout(PROBE_PATIENCE, self.read_text(PAIRING)).await;
         matches!(probe, Ok(Err(LedgerError::Store(PermissionDenied { .. } | Unauthenticated { .. }))))
     }
+
+    /// Whether the store soon shows that it accepts this node.
+    pub async fn is_served_by_store(&self) -> bool {
+        matches!(timeout(PROBE_PATIENCE, self.read_text(PAIRING)).await, Ok(Ok(_)))
+    }
 }
 
 pub(crate) async fn pack_inline(value: &(impl Format + Sync)) -> Result<Bytes, LedgerError> {

@@ -115,7 +115,9 @@ impl QueryService {
                 Ok(None) => unsettled(),
                 Err(error) if error.code == ErrorCode::LedgerUnavailable => return Err(error),
                 Err(error) if error.code == ErrorCode::Overloaded => self.overloaded(request, &error.message),
-                Err(error) if error.code == ErrorCode::PermissionDenied && self.is_denied_alone(request).await => {
+                Err(error)
+                    if error.code == ErrorCode::PermissionDenied && self.is_denied_alone(request, &error).await =>
+                {
                     let message = "the store or a catalog refuses this coordinator; ask another";
                     QueryError::new(ErrorCode::StoreUnavailable, message)
                 }
@@ -131,10 +133,17 @@ impl QueryService {
     }
 
     /// Whether a denial is of this node, as when it has a stale key, and not of the statement.
-    async fn is_denied_alone(&self, request: &Request) -> bool {
+    async fn is_denied_alone(&self, request: &Request, denial: &QueryError) -> bool {
+        let by_store = async {
+            match denial.is_of_credentials() {
+                // In an outage of the store no peer can plan either, so its silence must not confirm such a denial.
+                true => !self.ledger.is_served_by_store().await,
+                false => self.ledger.is_refused_by_store().await,
+            }
+        };
         let question = (request, self.access.borrow().digest());
         let asking = self.membership.any_peer(calls::CAN_PLAN, &question);
-        let (by_store, suits_peer) = tokio::join!(self.ledger.is_refused_by_store(), asking);
+        let (by_store, suits_peer) = tokio::join!(by_store, asking);
         by_store || suits_peer
     }
 
