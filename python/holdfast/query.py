@@ -79,16 +79,19 @@ class Query:
         try:
             with contextlib.closing(Progress(self._progress)) as progress:
                 ahead, following, last = deque([pool.submit(self._fetch, first, stop)]), first + 1, False
+                clusters: set[str | None] = set()
                 while not last:
                     while not wait([ahead[0]], REFRESH_SECONDS).done:
                         self._show(progress)
                     try:
-                        page, last = ahead.popleft().result()
+                        page, last, cluster = ahead.popleft().result()
                     except Error as error:
                         # A reader that resumes after the last page has nothing left to read.
-                        if error.code == "PAGE_OUT_OF_RANGE" and first == self.status()["pages"]:
+                        if error.code == "PAGE_OUT_OF_RANGE" and not clusters and first == self.status()["pages"]:
                             return
                         raise
+                    clusters.add(cluster)
+                    self._check_continuity(clusters)
                     # Those past the end fail, and are never looked at.
                     while not last and len(ahead) < PAGES_AT_ONCE:
                         ahead.append(pool.submit(self._fetch, following, stop))
@@ -109,15 +112,22 @@ class Query:
         if progress.is_shown() and (status := self._transport.try_once("GET", self._path)):
             progress.update(status)
 
-    def _fetch(self, number: int, stop: threading.Event) -> tuple[pa.Table, bool] | None:
-        """The page, and whether it is the last."""
+    def _check_continuity(self, clusters: set[str | None]) -> None:
+        """A restored cluster has another id, and may have put other rows into the pages of a query."""
+        if len(clusters - {None}) > 1:
+            message = "the cluster was restored while this result was being read; read it again from its start"
+            with about(self.id, self._writes):
+                raise OperationalError(message, "OUTPUT_LOST", retryable=True)
+
+    def _fetch(self, number: int, stop: threading.Event) -> tuple[pa.Table, bool, str | None] | None:
+        """The page, whether it is the last, and the id of the cluster that has served it."""
         while not stop.is_set():
             response = self._request("GET", f"/pages/{number}", accept=ARROW, stop=stop)
             if response.status == 200:
                 page = pa.ipc.open_stream(response.data).read_all()
                 if page.num_columns != len(self.columns):
                     raise OperationalError(f"the columns of {self.id} were not known yet; attach to it again")
-                return page, response.headers["Holdfast-Last"] == "true"
+                return page, response.headers["Holdfast-Last"] == "true", response.headers.get("Holdfast-Cluster")
         return None
 
 

@@ -28,7 +28,7 @@ export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 export const call = (signal, method, path, ...more) => request(signal, method, `v1/${path}`, ...more);
 
 /** Throws a `Refusal`, or the reason of `signal` once the view that asked has been left. */
-export async function request(signal, method, path, body, parse = JSON.parse) {
+export async function request(signal, method, path, body, parse = (text) => JSON.parse(text)) {
   const headers = token.get() ? { Authorization: `Bearer ${token.get()}` } : {};
   for (;;) {
     const options = { method, headers, body: JSON.stringify(body), signal: AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MS)]) };
@@ -42,8 +42,20 @@ export async function request(signal, method, path, body, parse = JSON.parse) {
     events.dispatchEvent(new CustomEvent(kind, { detail }));
     if (isBusy) await pause(RETRY_MS);
     else if (reply.status >= 400) throw refusalIn(reply);
-    else if (reply.status !== 202) return parse(reply.text);
+    else if (reply.status !== 202) return parse(reply.text, reply.headers);
   }
+}
+
+/** Gives a function that fetches a query's pages. A restored cluster has another id, and may have put other rows into them. */
+export function pagesOf(signal, id, parse = JSON.parse) {
+  const message = "The cluster was restored while this result was being read. Reload it.";
+  let first;
+  return (index) => call(signal, "GET", `queries/${id}/pages/${index}`, undefined, (text, headers) => {
+    const cluster = headers.get("Holdfast-Cluster");
+    first ??= cluster;
+    if (cluster && cluster !== first) throw new Refusal({ code: "OUTPUT_LOST", message, retryable: true });
+    return parse(text);
+  });
 }
 
 /** An answer in any other form is a proxy's, which says nothing of what the coordinator did. */

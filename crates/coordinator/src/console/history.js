@@ -1,6 +1,6 @@
 // Searches the statements that have ended or were refused. A search is a query of `system.runtime.history`.
 
-import { Refusal, call, freshId } from "./api.js";
+import { Refusal, call, freshId, pagesOf } from "./api.js";
 import { badge, card, failure, fill, html, note, table } from "./dom.js";
 import { count, duration, moment, money } from "./units.js";
 
@@ -48,12 +48,13 @@ WHERE ${conditions.filter(Boolean).join(" AND ")} ORDER BY created DESC LIMIT ${
 }
 
 async function find(signal, terms) {
-  const [path, rows] = [`queries/${freshId(ID_PREFIX)}`, []];
+  const id = freshId(ID_PREFIX);
+  const [path, fetchPage, rows] = [`queries/${id}`, pagesOf(signal, id), []];
   const cancel = () => call(AbortSignal.timeout(5000), "DELETE", path).catch(() => {});
   signal.addEventListener("abort", cancel);
   await call(signal, "PUT", path, { sql: searchSql(terms) });
   for (let index = 0, last = false; !last; index += 1) {
-    const page = await call(signal, "GET", `${path}/pages/${index}`);
+    const page = await fetchPage(index);
     rows.push(...page.rows);
     last = page.last;
   }

@@ -1,6 +1,6 @@
 // A query's result, a page at a time. Reading acknowledges nothing, so it never moves another reader's mark.
 
-import { Refusal, call } from "./api.js";
+import { Refusal, pagesOf } from "./api.js";
 import { card, failure, fill, html, note, table } from "./dom.js";
 import { count, number } from "./units.js";
 
@@ -68,7 +68,7 @@ function grid(columns, rows) {
 
 /** Returns once the first page, or the query's failure, is shown. */
 export async function showResults(container, signal, id) {
-  const fetchPage = (index) => call(signal, "GET", `queries/${id}/pages/${index}`, undefined, parsePage);
+  const fetchPage = pagesOf(signal, id, parsePage);
   const report = (error) => {
     if (error instanceof Refusal) fill(container, failure(error));
     else if (!signal.aborted) throw error;

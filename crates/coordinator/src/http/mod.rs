@@ -23,6 +23,8 @@ use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 
 use crate::service::{QueryService, not_found};
 
+const CLUSTER: &str = "holdfast-cluster";
+
 type Service = State<Arc<QueryService>>;
 
 pub fn router(service: Arc<QueryService>) -> Router {
@@ -52,14 +54,19 @@ pub fn router(service: Arc<QueryService>) -> Router {
 }
 
 /// An address that a client has learnt may have passed to a coordinator of another cluster since, or of a copy of its own.
+/// Each answer names its cluster too, since a query has other pages after a restore.
 async fn only_if_meant(State(service): Service, request: Request, next: Next) -> Result<Response, ApiError> {
-    if let Some(meant) = request.headers().get("holdfast-cluster")
+    if let Some(meant) = request.headers().get(CLUSTER)
         && *meant != service.ledger.cluster_id().map_err(QueryError::from)?
     {
         let other = ApiError::new(ErrorCode::Overloaded, "another cluster has this address now");
         return Err(other.with_status(StatusCode::SERVICE_UNAVAILABLE));
     }
-    Ok(next.run(request).await)
+    let mut response = next.run(request).await;
+    if let Some(id) = service.ledger.cluster_id().ok().and_then(|id| id.parse().ok()) {
+        response.headers_mut().insert(CLUSTER, id);
+    }
+    Ok(response)
 }
 
 /// The `{id}` of a query that should exist. One that is not valid was never accepted.

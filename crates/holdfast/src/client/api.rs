@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use holdfast_net::ErrorBody;
-use holdfast_protocol::{Column, QueryId, QueryState};
+use holdfast_protocol::{Column, ErrorCode, QueryError, QueryId, QueryState};
 use holdfast_retry::Backoff;
 use reqwest::header::{ACCEPT, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER};
 use reqwest::{Method, StatusCode};
@@ -113,12 +113,15 @@ pub struct Api {
     current: Cell<usize>,
     has_connected: Cell<bool>,
     has_sent: Cell<bool>,
+    /// The page that would continue the latest read, and the cluster that has served that read.
+    next_page: RefCell<Option<(QueryId, u64, HeaderValue)>>,
 }
 
 struct Reply {
     status: StatusCode,
     retry_after: Option<Duration>,
     is_last_page: bool,
+    cluster: Option<HeaderValue>,
     body: Vec<u8>,
 }
 
@@ -133,6 +136,7 @@ impl Api {
             current: Cell::new(0),
             has_connected: Cell::new(false),
             has_sent: Cell::new(false),
+            next_page: RefCell::default(),
         }
     }
 
@@ -171,11 +175,27 @@ impl Api {
     }
 
     async fn page_as(&self, media_type: &str, id: &QueryId, number: u64) -> Result<Reply, Error> {
+        self.next_page.borrow_mut().take_if(|(read, next, _)| read != id || *next != number);
         loop {
             let reply = self.call_for(media_type, Method::GET, format!("queries/{id}/pages/{number}"), None).await?;
             if reply.status != StatusCode::ACCEPTED {
+                self.next_page.replace(reply.cluster.clone().map(|cluster| (id.clone(), number + 1, cluster)));
                 return Ok(reply);
             }
+        }
+    }
+
+    /// A restored cluster has another id, and may have put other rows into the pages of a query.
+    fn check_continuity(&self, path: &str, reply: &Reply) -> Result<(), Error> {
+        match (&*self.next_page.borrow(), &reply.cluster) {
+            (Some((id, _, earlier)), Some(now)) if earlier != now && path.starts_with(&format!("queries/{id}/")) => {
+                let message = format!(
+                    "the cluster was restored while this result was being read; \
+                     `holdfast attach {id} --from-page 0` reads it again"
+                );
+                Err(Error::Refused((&QueryError::new(ErrorCode::OutputLost, message)).into()))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -238,6 +258,7 @@ impl Api {
             let (error, pause) = match outcome {
                 Ok(reply) => {
                     self.has_connected.set(true);
+                    self.check_continuity(&path, &reply)?;
                     if reply.status.is_success() {
                         return Ok(reply);
                     }
@@ -279,7 +300,8 @@ async fn exchange(request: reqwest::RequestBuilder) -> reqwest::Result<Reply> {
     let retry_after = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
     let (status, retry_after) = (response.status(), retry_after.map(Duration::from_secs));
     let is_last_page = response.headers().get("holdfast-last").is_some_and(|value| value == "true");
-    Ok(Reply { status, retry_after, is_last_page, body: response.bytes().await?.into() })
+    let cluster = response.headers().get("holdfast-cluster").cloned();
+    Ok(Reply { status, retry_after, is_last_page, cluster, body: response.bytes().await?.into() })
 }
 
 impl Reply {
