@@ -2,6 +2,7 @@
 
 import io
 import math
+import os
 import time
 from datetime import timedelta
 from email.utils import format_datetime, parsedate_to_datetime
@@ -129,3 +130,11 @@ def test_a_clock_that_is_behind_refuses_no_fresh_file_on_a_disk(new_cluster, tmp
     cluster.add_worker()
 
     assert outcome(cluster.client(), "SELECT sum(id) FROM t") == [(7,)]
+
+
+def test_a_file_on_a_disk_may_have_a_time_that_is_still_to_come(new_cluster, tmp_path):
+    catalog, tables = folder_catalog(tmp_path)
+    (file,) = append_files(catalog.create_table(f"{NAMESPACE}.t", SCHEMA), [((), [{"id": 7}])], "full")
+    os.utime(path_of(file), (time.time() + 86_400,) * 2)
+
+    assert outcome(new_cluster(tables).start(1, 1).client(), "SELECT sum(id) FROM t") == [(7,)]

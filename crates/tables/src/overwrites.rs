@@ -80,6 +80,10 @@ impl Written {
     /// Fails if the file was written after the query was accepted.
     pub fn check(&self, accepted: Accepted) -> Result<()> {
         let Some(StoreClock { listed_at_us, lead_us }) = accepted.store_clock else { return Ok(()) };
+        // Anybody can set a time on a disk. One that is still to come is not when the file was written.
+        if self.file.url.starts_with("file:") && self.at > Utc::now() + SECOND {
+            return Ok(());
+        }
         let accepted_at_us = accepted.at_us.saturating_add(lead_us);
         // Within the second of the acceptance, only a file whose size is suspect is taken to be later.
         let at_the_latest = if self.at.timestamp_subsec_nanos() == 0 { self.at + SECOND } else { self.at };
