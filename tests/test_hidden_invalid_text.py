@@ -1,4 +1,4 @@
-"""Text that is not UTF-8 fails no reader from whom a row filter or a mask hides it, and is still exact for the others."""
+"""Text that is not UTF-8 fails no reader from whom a filter or a mask hides it, and is exact for the others."""
 
 from collections.abc import Callable
 
@@ -24,7 +24,7 @@ RULES = {
 
 @pytest.fixture
 def ask(cluster_with_users, security, tables, tmp_path) -> Callable:
-    contents = dict.fromkeys([*RULES, "open"], {"id": range(4), "town": pa.array(TOWNS).view(pa.string())})
+    contents = {key: {"id": range(4), "town": pa.array(TOWNS).view(pa.string())} for key in [*RULES, "open"]}
     for name, columns in (contents | {"last": {"id": [3]}, "middle": {"id": [1, 2]}}).items():
         (tables / name).mkdir()
         pq.write_table(pa.table(columns), tables / name / "0.parquet")

@@ -103,6 +103,12 @@ def test_any_join_on_either_of_several_keys_is_hashed(on, sizes, client, duck):
         assert client.query(sql).rows == duck.execute(sql).fetchall(), sql
 
 
+@pytest.mark.parametrize("test", ["EXISTS", "NOT EXISTS"])
+def test_an_exists_that_only_tests_its_outer_row_tries_no_pairs(test, client):
+    subquery = f"{test} (SELECT 1 FROM big b WHERE a.tenant = 1 AND b.n * 2 > 150)"
+    assert count(client, f"big a WHERE n < 0 OR {subquery}") == ROWS // 2
+
+
 def test_a_null_safe_key_does_not_fail_for_a_row_without_a_partner(client):
     on = "a.n = b.n + 1000 AND CAST(a.text AS integer) IS NOT DISTINCT FROM b.number"
     assert count(client, f"small a LEFT JOIN small b ON {on}") == 300

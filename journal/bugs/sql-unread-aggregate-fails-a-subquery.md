@@ -8,6 +8,7 @@ Kind: promise. State: fixed.
 **Cause.** One column carried the failures of all aggregates through the join, and every aggregate raised it.
 
 **Fix.** Each aggregate carries only the failures of the conditions and of the values that it reads. So they are pruned with it.
+An item beneath it that nothing reads is left out at once: its cast was otherwise shared with a guarded one, and computed for every row.
 
 **Cost.** One more `min` for each aggregate that may fail.
 

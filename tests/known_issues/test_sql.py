@@ -15,3 +15,15 @@ def test_any_correlation_guards_the_select_list(new_cluster, tables):
         assert outcome(client, sql.format("id")) == [(False,), (True,)]
 
     assert outcome(client, sql.format("3 - id")) == [(True,), (False,)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/sql-item-fails-for-a-row-that-is-dropped-later.md"
+)
+def test_an_aggregates_filter_guards_the_select_list_beneath_it(new_cluster, tables):
+    rows = "(SELECT k, 10 / k r FROM (VALUES 0, 1, 2) t(k))"
+    with scene():
+        client = new_cluster(tables).start(1, 1).client()
+        assert outcome(client, f"SELECT max(r) FROM {rows} WHERE k <> 0") == [(10,)]
+
+    assert outcome(client, f"SELECT max(r) FILTER (WHERE k <> 0) FROM {rows}") == [(10,)]

@@ -332,3 +332,28 @@ SELECT lowest FROM a, LATERAL (
 WITH a(id, day) AS (VALUES (1, 7)), b(g, day, s) AS (VALUES (1, 7, '5'), (1, 7, 'n/a'))
 SELECT n FROM a, LATERAL (SELECT count(*) n, sum(10 / g) total FROM b WHERE g = a.id AND b.day = a.day AND CAST(s AS integer) > 0);
 --> fails INVALID_VALUE: n/a
+
+-- An EXISTS that only tests its outer row fails only if one passes.
+SELECT count(*) FROM (VALUES 1, 2) a(id) WHERE EXISTS (SELECT 1 FROM (VALUES '1', 'red') v(s) WHERE id > 2 AND CAST(s AS integer) > 5);
+--> extension bigint | [[0]]
+SELECT count(*) FROM (VALUES 1, 2) a(id) WHERE EXISTS (SELECT 1 FROM (VALUES '1', 'red') v(s) WHERE id > 1 AND CAST(s AS integer) > 5);
+--> fails INVALID_VALUE: red
+SELECT id FROM (VALUES 1, 2) a(id) WHERE EXISTS (SELECT 1 FROM (VALUES '1', '7', '8') v(s) WHERE id > 1 AND CAST(s AS integer) > 5);
+--> integer | [[2]]
+
+-- An item that nothing reads lifts no cast out of another's guard.
+WITH a(id, day) AS (VALUES (1, 7)), b(g, day, s) AS (VALUES (1, 7, '5'), (2, 7, 'n/a'))
+SELECT (SELECT min(x) FROM (SELECT IF(s = 'n/a', 0, CAST(s AS integer)) x, CAST(s AS integer) y FROM b WHERE g = a.id AND b.day = a.day)) FROM a;
+--> extension integer | [[5]]
+
+-- A top N computes its items only for the rows that it keeps, unless it sorts by them.
+SELECT revenue / orders, orders FROM (VALUES (100, 5), (0, 0), (20, 2)) t(revenue, orders) ORDER BY orders DESC LIMIT 2;
+--> extension integer, integer | [[20, 5], [10, 2]]
+SELECT sum(revenue) / sum(orders) FROM (VALUES (1, 100, 5), (2, 0, 0), (3, 20, 2)) t(id, revenue, orders) GROUP BY id ORDER BY sum(orders) OFFSET 1 LIMIT 2;
+--> extension bigint | [[10], [20]]
+SELECT revenue / orders FROM (VALUES (100, 5), (0, 0), (100, 5)) t(revenue, orders) ORDER BY orders DESC FETCH FIRST 1 ROW WITH TIES;
+--> extension integer | [[20], [20]]
+SELECT revenue / orders FROM (VALUES (100, 5), (0, 0), (20, 2)) t(revenue, orders) ORDER BY orders LIMIT 2;
+--> fails DIVISION_BY_ZERO
+SELECT revenue / orders AS r, revenue + 1 FROM (VALUES (100, 5), (90, 1), (20, 2)) t(revenue, orders) ORDER BY -r LIMIT 2;
+--> integer, integer | [[90, 91], [20, 101]]

@@ -89,7 +89,7 @@ fn first_of(failures: &[Column]) -> Option<Expr> {
 }
 
 /// Only projections may lie above the condition, since any other operator could drop a row that has failed.
-/// A column that is not `read` is never computed, and so cannot fail.
+/// A column that is not `read` is left out. Its unguarded expression could otherwise be shared with a guarded one.
 fn of_plan(
     plan: &LogicalPlan,
     read: &HashSet<&Column>,
@@ -100,18 +100,15 @@ fn of_plan(
         _ if !correlation.is_in_plan(plan)? => Ok(Carrying::new(plan.clone())),
         LogicalPlan::Filter(filter) => of_filter(filter, ids),
         LogicalPlan::Projection(projection) => {
-            let items = Vec::from_iter(projection.schema.columns().into_iter().zip(&projection.expr));
-            let below = items.iter().filter(|(name, _)| read.contains(name)).flat_map(|(_, expr)| expr.column_refs());
+            let items = projection.schema.columns().into_iter().zip(&projection.expr);
+            let items = items.filter(|(name, _)| read.contains(name)).collect_vec();
+            let below = items.iter().flat_map(|(_, expr)| expr.column_refs());
             let mut rows = of_plan(&projection.input, &below.collect(), correlation, ids)?;
             let (mut computed, mut of_values) = (Vec::new(), Vec::new());
-            for (name, expr) in &items {
-                let mut expr = (*expr).clone().unalias();
-                if read.contains(name) {
-                    let mut failures = rows.failures_beneath(&expr);
-                    expr = rows.guard(expr, None, &mut failures, ids)?;
-                    of_values.extend(failures.into_iter().map(|failure| (failure, name.clone())));
-                }
-                computed.push((name.clone(), expr));
+            for (name, expr) in items {
+                let mut failures = rows.failures_beneath(expr);
+                computed.push((name.clone(), rows.guard(expr.clone().unalias(), None, &mut failures, ids)?));
+                of_values.extend(failures.into_iter().map(|failure| (failure, name.clone())));
             }
             let kept = rows.of_rows.iter().chain(of_values.iter().map(|(failure, _)| failure)).unique().cloned();
             Ok(Carrying { plan: build::project(rows.plan, kept.collect(), computed)?, of_values, ..rows })

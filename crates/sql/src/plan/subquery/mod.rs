@@ -19,6 +19,7 @@ use std::sync::Arc;
 use datafusion::common::{Column, Result, Spans, internal_datafusion_err};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, FetchType, JoinType, LogicalPlan, SkipType, Subquery, lit};
+pub use deferred::fails_by_its_row;
 use deferred::{Deferred, defer_failures};
 pub use mark::{MarkJoin, expand_marks};
 use outer::Correlation;
@@ -55,6 +56,13 @@ enum Reads {
     Many,
 }
 
+/// What an outer row needs to know of a subquery.
+#[derive(Clone, Copy, PartialEq)]
+enum Wanted {
+    Rows,
+    AnyRow,
+}
+
 /// The two sides of an ordinary join that stands for a dependent one. `right` may have gained columns.
 struct Decorrelated {
     left: LogicalPlan,
@@ -77,11 +85,11 @@ pub fn apply(
         Apply::Scalar { output } => scalar(left, right, output, reads, ids),
         Apply::Exists { mark } => {
             let Decorrelated { left, right, conditions } =
-                decorrelate(left, as_far_as_it_decides_emptiness(right), reads, ids)?;
+                decorrelate(left, as_far_as_it_decides_emptiness(right), Wanted::AnyRow, reads, ids)?;
             MarkJoin::plan(left, right, conjunction(conditions), None, mark)
         }
         Apply::Quantified { condition, mark } => {
-            let Decorrelated { left, right, conditions } = decorrelate(left, right, reads, ids)?;
+            let Decorrelated { left, right, conditions } = decorrelate(left, right, Wanted::Rows, reads, ids)?;
             MarkJoin::plan(left, right, conjunction(conditions), Some(condition), mark)
         }
         Apply::Lateral { left_outer, on } => {
@@ -90,7 +98,7 @@ pub fn apply(
             let joined = if keeps_every_row && single_row::has_one_row(&right) {
                 build::filter(single_row::join(left, &right, reads, ids)?, on)?
             } else {
-                let Decorrelated { left, right, conditions } = decorrelate(left, right, reads, ids)?;
+                let Decorrelated { left, right, conditions } = decorrelate(left, right, Wanted::Rows, reads, ids)?;
                 let kind = if left_outer { JoinType::Left } else { JoinType::Inner };
                 build::join(left, right, kind, conjunction(conditions.into_iter().chain(on)))?
             };
@@ -124,14 +132,24 @@ fn only_column(plan: &LogicalPlan) -> Result<Column> {
     plan.schema().columns().pop().ok_or_else(|| internal_datafusion_err!("a scalar subquery has no column"))
 }
 
-fn decorrelate(left: LogicalPlan, right: LogicalPlan, reads: Reads, ids: &mut ColumnIds) -> Result<Decorrelated> {
+fn decorrelate(
+    left: LogicalPlan,
+    right: LogicalPlan,
+    wanted: Wanted,
+    reads: Reads,
+    ids: &mut ColumnIds,
+) -> Result<Decorrelated> {
     let correlation = Correlation::between(&left, &right)?;
     if prefers_domain(&left, &right, &correlation, reads)? {
         return domain::decorrelate(left, &right, &correlation, ids);
     }
     let Deferred { plan, checks } = defer_failures(&right, &correlation, ids)?;
     match pull_up::pull_up(&plan, &correlation, ids)? {
-        Some(pulled) => {
+        Some(mut pulled) => {
+            // Only the checks tell its rows apart, and the sound ones are all alike. One of those spares a nested loop.
+            if wanted == Wanted::AnyRow && !checks.is_empty() && !pulled.conditions.iter().any(Expr::any_column_refs) {
+                pulled.plan = exact::group_exactly(pulled.plan, pull_up::columns_in(&checks), Vec::new(), ids)?;
+            }
             let conditions = pulled.conditions.into_iter().chain(checks).map(|it| correlation.as_columns(it));
             Ok(Decorrelated { left, right: pulled.plan, conditions: conditions.collect::<Result<_>>()? })
         }
