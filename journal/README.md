@@ -209,6 +209,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Login by browser](login-by-browser.md)
 - [Row filters and column masks](filters-and-masks.md)
 - [A running cluster of 0.2 was upgraded under load](upgrade-to-0.3.md)
+- [A running cluster of 0.3 was upgraded under load](upgrade-from-0.3.md)
 - [What proves that a ledger has gone back in time](proof-of-a-rewind.md)
 - [Keeping two lives of one id apart](timelines.md)
 - [Keeping an old disk of etcd from voting](old-disks.md)

@@ -86,3 +86,16 @@ def test_a_table_stays_closed_in_a_namespace_that_is_a_catalog(start, iceberg_re
         root.query(f"CREATE TABLE lake.{old} AS SELECT 1 id")
         root.query(f"ALTER TABLE lake.{old} RENAME TO lake.own_marts.{new}")
         assert outcome(bob, f"TABLE pub.default.{new}") == expected
+
+
+@pytest.mark.parametrize("case", ["control", "twin"], ids=["control", "staging is a catalog too"])
+def test_renamed_from_publishes_in_a_namespaces_catalog(start, iceberg_rest, case):
+    staging, marts = f"accepted_{case}_staging", f"accepted_{case}_pub"
+    for namespace in (staging, marts):
+        iceberg_rest.pyiceberg().create_namespace(namespace)
+    catalogs = [f"lake={iceberg_rest.url}", f"pub={iceberg_rest.url}?namespace={marts}"]
+    catalogs += [f"stg={iceberg_rest.url}?namespace={staging}"] * (case == "twin")
+    root, bob = start(catalogs, f'{{ catalog = "pub", allow = ["read"], renamed_from = ["{staging}.*"] }}')
+    root.query(f"CREATE TABLE lake.{staging}.t AS SELECT 1 id")
+    root.query(f"ALTER TABLE lake.{staging}.t RENAME TO lake.{marts}.t")
+    assert outcome(bob, "TABLE pub.default.t") == ROWS

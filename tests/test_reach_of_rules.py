@@ -86,20 +86,6 @@ def test_a_star_over_named_columns_does_not_go_by_the_tables_positions(start, un
 
 
 @pytest.mark.parametrize(
-    "columns", ["'a@x' email, 5 junk", "5 junk, 'a@x' email"], ids=["control", "it was not the last"]
-)
-def test_a_column_that_went_before_the_view_was_made_is_no_change(start, columns):
-    _, bob = start(
-        MASK,
-        US,
-        f"CREATE TABLE eu AS SELECT 1 id, {columns}",
-        "ALTER TABLE eu DROP COLUMN junk",
-        "CREATE VIEW v AS SELECT * FROM eu UNION ALL SELECT * FROM us",
-    )
-    assert bob("TABLE v ORDER BY 1") == BOTH
-
-
-@pytest.mark.parametrize(
     "ctes",
     [
         "a AS (SELECT * FROM eu), b AS (SELECT * FROM a)",
@@ -181,3 +167,22 @@ def test_a_published_model_stays_published_when_dbt_builds_it_again(start, by_db
     run("ALTER TABLE crm.t__dbt_tmp RENAME TO crm.t")
     run("DROP TABLE crm.t__dbt_backup")
     assert bob("TABLE crm.t") == [(1, 2)]
+
+
+@pytest.mark.parametrize("first", [5, None], ids=["control", "only nulls at first"])
+@pytest.mark.parametrize(
+    ("rule", "row"),
+    [("hidden_columns = ['ssn']", (1, 7)), ("""masks = { ssn = "'*'" }""", (1, 7, "*"))],
+    ids=["hidden", "masked"],
+)
+def test_a_column_that_turns_out_to_be_a_number_is_no_former_text(start, tables, first, rule, row):
+    def rewrite_and_read(**columns):
+        shutil.rmtree(tables / "t", ignore_errors=True)
+        (tables / "t").mkdir()
+        pq.write_table(pa.table({"id": [1], **columns}), tables / "t/0.parquet")
+        return bob("TABLE holdfast.default.t")
+
+    _, bob = start(f'{{ allow = ["read"], {rule} }}')
+    rewrite_and_read(ssn=["s"])
+    rewrite_and_read(age=[first], ssn=["s"])
+    assert rewrite_and_read(age=[7], ssn=["s"]) == [row]

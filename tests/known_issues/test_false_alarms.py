@@ -4,6 +4,7 @@ import pytest
 
 from harness import wait_until
 from harness.known_issues import outcome, scene
+from tests.test_reach_of_rules import BOTH, MASK, US
 from tests.test_rebuilds_and_filters import NARROW, WIDE, start  # noqa: F401
 
 BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-false-alarms-of-rebuilds.md")
@@ -55,3 +56,15 @@ def test_two_tables_that_are_loaded_under_one_name_share_no_past(cluster_with_us
             root.query(f"CREATE TABLE w.default.stage AS SELECT 1 id, {column}")
             root.query(f"ALTER TABLE w.default.stage RENAME TO {table}")
     assert outcome(bob, "TABLE w.default.orders") == [(1, "tea")]
+
+
+@BUG
+def test_a_column_that_went_before_the_view_was_made_is_no_change(cluster_with_users, security, tmp_path):
+    with scene():
+        (access := tmp_path / "access.toml").write_text(f"rule = [{MASK}]")
+        cluster = cluster_with_users(coordinator={"access": access, "catalog": f"w=warehouse:{tmp_path}/w"})
+        root, bob = (cluster.client(token=security.tokens[name]) for name in ("root", "bob"))
+        view = "CREATE VIEW v AS SELECT * FROM eu UNION ALL SELECT * FROM us"
+        for sql in US, "CREATE TABLE eu AS SELECT 1 id, 5 junk, 'a@x' email", "ALTER TABLE eu DROP COLUMN junk", view:
+            root.query(sql, catalog="w")
+    assert outcome(bob, "TABLE w.default.v ORDER BY 1") == BOTH

@@ -111,14 +111,7 @@ struct Evidence<'a> {
 impl Lineage {
     /// Of a table that is seen for the first time. Only what its earlier schemas prove counts.
     pub fn of(pinned: &dyn TableProvider, concerns: Concerns) -> Self {
-        let mut lineage = Self::default().through_schemas(pinned, false, concerns);
-        // SQL that goes by positions and was written before a mere drop has too few columns now, and fails.
-        let first = iceberg_metadata_of(pinned).and_then(|table| table.schemas().min_by_key(|it| it.schema_id()));
-        let mut first_ids = first.into_iter().flat_map(|schema| schema.as_struct().fields()).map(|field| field.id);
-        if lineage.columns().all(|column| first_ids.any(|id| column.id == Some(id))) {
-            lineage.columns.iter_mut().for_each(|column| column.has_moved = false);
-        }
-        lineage
+        Self::default().through_schemas(pinned, false, concerns)
     }
 
     /// Of the same table, as it has now been pinned.
@@ -322,7 +315,7 @@ fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Eviden
             let earlier_selves = gone.get(&column.name).into_iter().flatten().map(|it| &old[*it]);
             let stood_before = earlier_selves.filter_map(|it| it.stood_before.as_ref()).collect_vec();
             let other = displaced(position, &places, &taken, &old[..old_count], &stood_before, evidence);
-            if let Some(other) = other.filter(|other| column.may_be_of(&other.family)) {
+            if let Some(other) = other.filter(|other| other.family == column.family) {
                 column.descend_from(other);
             }
             for (family, any) in left.iter().filter(|_| places[position].is_none()) {
