@@ -17,7 +17,7 @@ from pyiceberg.typedef import Record
 from harness import Cluster
 from harness.services.gateway import Answer, Gateway
 from harness.services.s3 import s3_env
-from harness.tables.iceberg import delete_equal
+from harness.tables.iceberg import delete_equal, delete_positions
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from harness.workloads.shared_files import files_below, on_disk
 
@@ -179,6 +179,14 @@ def test_an_expiry_removes_a_tag_that_a_write_left_behind_long_ago(lake):
 def test_one_compaction_erases_a_partition_that_equality_deletes_have_emptied(lake):
     lake.direct("CREATE TABLE t (n, mail) WITH (partitioning = ARRAY['mail']) AS VALUES (1, 'ann@'), (2, 'zoe@')")
     delete_equal(lake.table(), {"n": [2]}, ["zoe@"])
+    assert lake.direct("ALTER TABLE t EXECUTE optimize", f"ALTER TABLE t {EXPIRE}", "TABLE t") == [(1, "ann@")]
+    assert not holders(on_disk(lake.table().location()), "zoe@")
+
+
+def test_one_compaction_erases_a_partition_that_position_deletes_have_emptied(lake):
+    lake.direct("CREATE TABLE t (n, mail) WITH (partitioning = ARRAY['mail']) AS VALUES (1, 'ann@'), (2, 'zoe@')")
+    [task] = lake.table().scan("mail = 'zoe@'").plan_files()
+    delete_positions(lake.table(), task.file, [0])
     assert lake.direct("ALTER TABLE t EXECUTE optimize", f"ALTER TABLE t {EXPIRE}", "TABLE t") == [(1, "ann@")]
     assert not holders(on_disk(lake.table().location()), "zoe@")
 

@@ -18,6 +18,8 @@ use crate::off_thread::off_thread_for_a_while;
 const REWRITES_AT_ONCE: usize = 4;
 /// In the summary of a compaction that has left no bounds of deleted files in the manifests.
 const ERASED: &str = "holdfast.erased-bounds";
+/// In that of a compaction which has found no live row in so many of its files' partitions.
+pub(super) const EMPTIED: &str = "holdfast.emptied-partitions";
 
 /// Lasts for all the rounds of one try, and looks at each manifest only once. So every round must remove the same files.
 pub struct Remover<'a> {
@@ -39,11 +41,13 @@ pub fn key(listed: &ManifestFile, version: FormatVersion) -> Key {
 /// Whether a manifest has `DELETED` entries whose bounds or partitions may be values of deleted rows.
 ///
 /// Those that our own compaction leaves have no bounds, and their partitions live on in its new files. That does not hold if
-/// it has changed the partitioning, or applied equality deletes, which can empty a partition, or if rows were deleted since.
+/// it has changed the partitioning or emptied a partition, or if rows were deleted since. One of an earlier release does not
+/// say whether it has emptied any, which equality deletes can do.
 pub fn may_show_deleted_rows(table: &TableMetadata, listed: &ManifestFile) -> bool {
     let is_harmless = |it: &Arc<Snapshot>| {
         it.count(ERASED).is_some()
             && listed.partition_spec_id == table.default_partition_spec_id()
+            && it.count(EMPTIED).is_none()
             && it.count("removed-equality-delete-files").is_none()
             && has_kept_all_rows_since(table, it.snapshot_id)
     };

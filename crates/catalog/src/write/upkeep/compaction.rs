@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use super::selection::Selection;
 use crate::iceberg::TableMetadata;
-use crate::write::removal::Remover;
+use crate::write::removal::{EMPTIED, Remover};
 use crate::write::rows::{Validator, may_apply};
 use crate::write::summary::Summary;
 use crate::write::{Files, Intent, TableWrite};
@@ -109,7 +109,7 @@ impl<'a> Compactor<'a> {
         remover: &mut Remover<'_>,
         summary: &mut Summary,
     ) -> Result<Vec<ManifestFile>> {
-        let intent = self.intent;
+        let (intent, is_partitioned) = (self.intent, !self.write.spec.is_unpartitioned());
         let replaced = self.validate(compaction, &current).await.map_err(|error| match error.code {
             ErrorCode::SnapshotGone => intent.conflict("had the snapshot that was read expired"),
             _ => error,
@@ -118,6 +118,14 @@ impl<'a> Compactor<'a> {
         let [had, has]: [u64; 2] = [targets.clone().map(|it| it.rows).sum(), files.iter().map(|it| it.rows).sum()];
         if has > had || (has < had && !compaction.has_deletes) {
             return Err(corrupt(intent, format!("its manifests promise {had} rows to compact, but {has} were found")));
+        }
+
+        if has < had && is_partitioned {
+            let [before, after] = [
+                targets.clone().map(|it| &it.partition).unique().count(),
+                files.iter().map(|it| &it.partition).unique().count(),
+            ];
+            summary.add((before > after).then(|| (EMPTIED, (before - after) as u64)));
         }
 
         let leaving: HashSet<_> = targets.chain(&replaced.obsolete).map(Entry::identity).collect();
