@@ -6,7 +6,7 @@ import pyarrow as pa
 import pytest
 import requests
 
-from harness import wait_until
+from harness import Client, wait_until
 from harness.services.gateway import Answer, Request
 from harness.services.iceberg_rest import IcebergRest
 from harness.system.files import matches
@@ -471,12 +471,15 @@ def test_a_view_can_be_replaced_by_ones_with_other_columns(lake):
 )
 def test_a_view_is_not_taken_away_by_its_own_cluster_while_it_is_changed(lake, change, rival):
     def let_the_rival_try(request):
-        rivals.append(lake.submit(rival))
+        rivals.append(second.submit(rival, catalog="lake", schema=lake.schema)["id"])
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: lake.client.status(rivals[0])["state"] == "complete", "it to overtake", timeout=2)
         return request.forward()
 
-    rivals = []
+    # One coordinator's own commits to a name take turns anyway.
+    rivals, lake.client = [], Client([lake.cluster.coordinators[0].url])
+    second = Client([lake.cluster.add_coordinator().url])
+    lake.cluster.wait_ready()
     lake.direct("CREATE VIEW t AS SELECT 1 AS n")
     lake.gateway.on(CHANGE_OF_VIEW, let_the_rival_try)
     assert (lake.run(change), lake.ending(rivals[0])) == ("complete", "complete")
