@@ -345,15 +345,3 @@ SELECT id FROM (VALUES 1, 2) a(id) WHERE EXISTS (SELECT 1 FROM (VALUES '1', '7',
 WITH a(id, day) AS (VALUES (1, 7)), b(g, day, s) AS (VALUES (1, 7, '5'), (2, 7, 'n/a'))
 SELECT (SELECT min(x) FROM (SELECT IF(s = 'n/a', 0, CAST(s AS integer)) x, CAST(s AS integer) y FROM b WHERE g = a.id AND b.day = a.day)) FROM a;
 --> extension integer | [[5]]
-
--- A top N computes its items only for the rows that it keeps, unless it sorts by them.
-SELECT revenue / orders, orders FROM (VALUES (100, 5), (0, 0), (20, 2)) t(revenue, orders) ORDER BY orders DESC LIMIT 2;
---> extension integer, integer | [[20, 5], [10, 2]]
-SELECT sum(revenue) / sum(orders) FROM (VALUES (1, 100, 5), (2, 0, 0), (3, 20, 2)) t(id, revenue, orders) GROUP BY id ORDER BY sum(orders) OFFSET 1 LIMIT 2;
---> extension bigint | [[10], [20]]
-SELECT revenue / orders FROM (VALUES (100, 5), (0, 0), (100, 5)) t(revenue, orders) ORDER BY orders DESC FETCH FIRST 1 ROW WITH TIES;
---> extension integer | [[20], [20]]
-SELECT revenue / orders FROM (VALUES (100, 5), (0, 0), (20, 2)) t(revenue, orders) ORDER BY orders LIMIT 2;
---> fails DIVISION_BY_ZERO
-SELECT revenue / orders AS r, revenue + 1 FROM (VALUES (100, 5), (90, 1), (20, 2)) t(revenue, orders) ORDER BY -r LIMIT 2;
---> integer, integer | [[90, 91], [20, 101]]

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Sort, SortExpr, lit};
-use holdfast_functions::failure::is_risky;
 use holdfast_functions::{Type, cast};
 use itertools::Itertools;
 
@@ -12,12 +11,9 @@ use super::scope::{Names, Relation, Scope};
 use super::select::Outputs;
 use super::window::Windows;
 use super::{Binder, Result, at, invalid};
-use crate::plan::{build, fails_by_its_row};
+use crate::plan::build;
 use crate::syntax::SqlError;
 use crate::syntax::ast::{self, Query, QueryBody};
-
-/// What is computed after a `LIMIT` is computed by one task.
-const MOST_LATE_ROWS: usize = 100_000;
 
 impl Binder<'_> {
     /// A query inside another. Its `ORDER BY` only chooses the rows for its `OFFSET` and `LIMIT`.
@@ -66,10 +62,6 @@ impl Binder<'_> {
                 self.sort_keys_of(relation, query, outer)?
             }
         };
-        let mut late = Vec::new();
-        if !keys.is_empty() && limit.is_some_and(|rows| rows + offset.unwrap_or(0) <= MOST_LATE_ROWS) {
-            (plan, late) = without_risky_items(plan, &keys)?;
-        }
         if query.with_ties
             && let Some(rows) = limit.take()
         {
@@ -85,7 +77,7 @@ impl Binder<'_> {
             plan = LogicalPlanBuilder::from(plan).limit(offset.unwrap_or(0), limit)?.build()?;
         }
         let columns = fields.iter().map(|field| field.column.clone()).unique().collect();
-        Ok(Relation { plan: build::project(build::extend(plan, late)?, columns, Vec::new())?, fields })
+        Ok(Relation { plan: build::project(plan, columns, Vec::new())?, fields })
     }
 
     pub(super) fn body(&mut self, body: &QueryBody, outer: &Scope) -> Result<Relation> {
@@ -118,23 +110,4 @@ impl Binder<'_> {
             _ => Err(wrong()),
         }
     }
-}
-
-/// Takes out of a select list the items that may fail and that no key reads, to be computed only for the rows that a
-/// `LIMIT` keeps. The plan gets the columns that they need.
-fn without_risky_items(plan: LogicalPlan, keys: &[SortExpr]) -> Result<(LogicalPlan, Vec<build::Definition>)> {
-    let LogicalPlan::Projection(list) = &plan else { return Ok((plan, Vec::new())) };
-    let sorted = keys.iter().flat_map(|key| key.expr.column_refs()).collect_vec();
-    let (mut early, mut late) = (Vec::new(), Vec::new());
-    for (name, value) in list.schema.columns().into_iter().zip(list.expr.iter().cloned().map(Expr::unalias)) {
-        let is_fixed = !value.is_volatile() && !value.contains_outer() && !value.contains_scalar_subquery();
-        let waits = is_fixed && !sorted.contains(&&name) && is_risky(&value) && fails_by_its_row(&value)?;
-        if waits { &mut late } else { &mut early }.push((name, value));
-    }
-    if late.is_empty() {
-        return Ok((plan, late));
-    }
-    let needed = late.iter().flat_map(|(_, value)| value.column_refs()).sorted().dedup();
-    let needed = needed.filter(|column| early.iter().all(|(name, _)| name != *column)).cloned().collect();
-    Ok((build::project(list.input.as_ref().clone(), needed, early)?, late))
 }

@@ -10,4 +10,4 @@ pub use shared::{
     Materializer, Plans, SharedPlan, SharedScanExec, SharedTable, behind_barrier, finish, mention, reads_work_table,
     share,
 };
-pub use subquery::{Apply, apply, fails_by_its_row, outer_references};
+pub use subquery::{Apply, apply, outer_references};

@@ -19,7 +19,6 @@ use std::sync::Arc;
 use datafusion::common::{Column, Result, Spans, internal_datafusion_err};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, FetchType, JoinType, LogicalPlan, SkipType, Subquery, lit};
-pub use deferred::fails_by_its_row;
 use deferred::{Deferred, defer_failures};
 pub use mark::{MarkJoin, expand_marks};
 use outer::Correlation;
