@@ -99,3 +99,17 @@ def test_renamed_from_publishes_in_a_namespaces_catalog(start, iceberg_rest, cas
     root.query(f"CREATE TABLE lake.{staging}.t AS SELECT 1 id")
     root.query(f"ALTER TABLE lake.{staging}.t RENAME TO lake.{marts}.t")
     assert outcome(bob, "TABLE pub.default.t") == ROWS
+
+
+@pytest.mark.parametrize("case", ["control", "twin"], ids=["control", "hr is a catalog too"])
+def test_renamed_from_default_does_not_publish_a_table_of_hr(start, iceberg_rest, case):
+    hr, marts = f"unaccepted_{case}_hr", f"unaccepted_{case}_pub"
+    for namespace in (hr, marts):
+        iceberg_rest.pyiceberg().create_namespace(namespace)
+    catalogs = [f"lake={iceberg_rest.url}"] + [f"hr={iceberg_rest.url}?namespace={hr}"] * (case == "twin")
+    rule = f'{{ catalog = "lake", schema = "{marts}", allow = ["read"], renamed_from = ["default.*"] }}'
+    root, bob = start(catalogs, rule)
+    root.query(f"CREATE TABLE lake.{hr}.pay AS SELECT 1 id")
+    assert outcome(bob, f"TABLE lake.{hr}.pay") == DENIED
+    root.query(f"ALTER TABLE lake.{hr}.pay RENAME TO lake.{marts}.pay")
+    assert outcome(bob, f"TABLE lake.{marts}.pay") == DENIED

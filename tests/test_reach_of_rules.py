@@ -186,3 +186,21 @@ def test_a_column_that_turns_out_to_be_a_number_is_no_former_text(start, tables,
     rewrite_and_read(ssn=["s"])
     rewrite_and_read(age=[first], ssn=["s"])
     assert rewrite_and_read(age=[7], ssn=["s"]) == [row]
+
+
+@pytest.mark.parametrize("reads_between", [True, False], ids=["control", "nobody reads v in between"])
+def test_a_mask_holds_when_both_tables_of_a_union_lose_a_column(start, reads_between):
+    run, bob = start(
+        MASK,
+        "CREATE TABLE us AS SELECT 'Reno' city, 'b@x' email, '1' zip",
+        "CREATE TABLE eu AS SELECT 'Oslo' city, 'a@x' email, '2' zip",
+        "CREATE VIEW mid AS SELECT city, email FROM us",
+        "CREATE VIEW v AS SELECT city, email FROM mid",
+    )
+    assert bob("TABLE v") == [("Reno", "*")]
+    run("CREATE OR REPLACE VIEW mid AS SELECT city, email FROM (SELECT * FROM us UNION ALL SELECT * FROM eu)")
+    if reads_between:
+        assert bob("TABLE v ORDER BY 1") == [("Oslo", "*"), ("Reno", "*")]
+    run("ALTER TABLE us DROP COLUMN zip")
+    run("ALTER TABLE eu DROP COLUMN city")
+    assert "a@x" not in str(bob("TABLE v"))

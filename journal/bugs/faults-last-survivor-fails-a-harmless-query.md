@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** A query that does kill its owners [can end the last one too](security-query-kills-its-owners-late.md). No real statement is known to do that, while machines are lost every day.
 
-**Test.** `crates/simulator/scenarios/owners-vanish-but-for-the-last.txt`
+**Test.** `crates/simulator/scenarios/owners-vanish-but-for-the-last.txt`; `tests/faults/test_lost_owners.py`

@@ -90,7 +90,7 @@ pub struct FormerName {
     pub is_inherited: bool,
     /// Whether the table has had it at the same time as its present one, and so was not renamed.
     pub is_second: bool,
-    /// Whether it is in another schema of the table's present metastore.
+    /// Whether its catalog still has the table, in another schema.
     pub is_of_another_schema: bool,
     pub grants: Vec<Grant>,
 }
@@ -246,14 +246,12 @@ impl Bindings<'_> {
         let present = self.as_named_now(&own.name, &own.name[0]);
         let former = names.flat_map(|(name, binding)| {
             let twins = self.as_named_now(name, &own.name[0]);
-            let mut pairs = twins.iter().cartesian_product(&present);
-            let is_of_another_schema = pairs.any(|(old, new)| old.catalog == new.catalog && old.schema != new.schema);
             let former = |name: &TableName| FormerName {
                 name: name.clone(),
                 twins: twins.clone(),
                 is_inherited: binding.is_none(),
                 is_second: binding.is_some_and(|other| own.is_beside(other)),
-                is_of_another_schema,
+                is_of_another_schema: present.iter().any(|it| it.catalog == name.catalog && it.schema != name.schema),
                 grants: binding.map(|other| other.grants.clone()).unwrap_or_default(),
             };
             twins.iter().map(former).collect_vec()

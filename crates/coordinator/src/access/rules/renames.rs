@@ -191,8 +191,8 @@ impl Rights {
                 fitting.take_while_inclusive(|it| !it.is_certain).map(|it| &it.rule)
             };
             let own = deciding(name).last();
-            let is_accepted = |former| own.is_some() && deciding(name).all(|rule| rule.accepts(former));
-            if !is_accepted(&former.name) {
+            let is_accepted = own.is_some() && deciding(name).all(|rule| rule.accepts(&former.name));
+            if !is_accepted {
                 rules.extend(deciding(&former.name).filter(|rule| rule.follows(former, model, name, own)));
             }
             // What no rule opened, or only one for all schemas, is no more open in a schema that is open as a whole. A rule
@@ -208,7 +208,7 @@ impl Rights {
                 && (is_spelled_here(&former.name) || !former.twins.iter().any(is_spelled_here));
             let opens_schema = own.is_some_and(|rule| {
                 let came_along = |earlier| rule.is_moved_from(earlier, candidates.iter().map(|it| it.rule.grant()));
-                rule.table.fits_all() && !former.twins.iter().any(is_accepted) && !former.grants.iter().any(came_along)
+                rule.table.fits_all() && !is_accepted && !former.grants.iter().any(came_along)
             });
             let general = former.twins.iter().map(first_for);
             if is_moved
