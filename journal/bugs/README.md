@@ -161,6 +161,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A write through Trino's protocol took effect after it was cancelled or had failed, if the store applied one PUT late](writes-late-put-undoes-a-withdrawal.md)
 - [Through REST `DROP TABLE IF EXISTS "a%20b"` was `complete`, and left another engine's table of that name](writes-odd-name-passes-for-absent.md)
 - [An `INSERT` that a gateway had repeated was told as failed, if its table was then dropped and had left an older metadata file](writes-older-metadata-passes-for-the-last.md)
+- [Through REST, a change of a view ended with `COMMIT_UNKNOWN` if the same cluster dropped or renamed the view meanwhile](writes-own-drop-hides-a-views-change.md)
 - [Through REST an `INSERT` is made twice if another engine erases every trace of it before Holdfast has looked again](writes-receipt-is-erased.md)
 - [The shell and Python reported a write as refused, and a frozen coordinator then made it](writes-refused-while-on-its-way.md)
 - [A `RENAME` that was made said `TABLE_NOT_FOUND`, and moved the next table of its new name](writes-rename-moves-a-successor.md)
@@ -194,7 +195,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`to_pandas` cast a column to the type of another of the same name](clients-to-pandas-twin-names.md)
 - [A view's columns lost their capitals](clients-view-loses-capitals.md)
 - [The shell, JSON and Python lost the zones of values and of parameters](clients-zones-are-lost.md)
-- [A Trino client that went on reading after a restore got rows twice, missed others, and was told `FINISHED`](cluster-trino-cursor-across-a-restore.md)
+- [A client that went on reading after a restore got rows twice, missed others, and was told of no error](cluster-trino-cursor-across-a-restore.md)
 - [After a restore, a query that was sent again took up the outputs and acknowledgements of its first run](cluster-two-lives-of-one-id.md)
 - [The console dropped the sign of `-0.0`, and reordered fields and keys](console-changes-values.md)
 - [The console showed the first rows of a failed query, and a partial list of queries, as if they were whole](console-failed-result-looks-whole.md)
@@ -438,7 +439,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 
 ## A query or a node is stuck
 - **Open:** [Under heavy overload a coordinator accepts more queries than it can finish before their clients give up](promises-overload-is-refused-late.md)
-- **Open:** [While one user attacks a cluster, another's statements and reads of the audit log can take over half a minute](security-siege-slows-other-users.md)
+- **Open:** [While one user attacks a cluster, another's statements can take over half a minute](security-siege-slows-other-users.md)
 - **Open:** [An outer join or `EXISTS` on either of two keys tries every pair of rows if its condition may fail, and can run to the time limit](sql-outer-join-on-either-key.md)
 - [Failed writes by Trino's protocol locked their user out for an hour](clients-failed-writes-lock-their-user-out.md)
 - [A Python cursor that was used again waited behind its own unread results](clients-reused-cursor-waits-behind-itself.md)
@@ -506,6 +507,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [330 bytes of `SELECT *, *` kept a planning thread for many minutes](security-stars-double-columns.md)
 - [About 8,000 idle, unauthenticated connections to a node keep everybody else from connecting](security-strangers-fill-the-backlog.md)
 - [`trim` of a long text by many characters could not be stopped](security-trim-cannot-be-stopped.md)
+- [An `EXISTS` that was correlated only by a test of its outer row tried every pair, if its own condition could fail](sql-exists-on-the-outer-row-tries-every-pair.md)
 - [`(a, b) IN` a long list tries every pair for every row, and can run to the time limit](sql-in-list-of-pairs-is-not-hashed.md)
 - [`ON a.tenant = b.tenant AND a.id IS NOT DISTINCT FROM b.id` tried every pair of a tenant's rows](sql-null-safe-key-beside-equality.md)
 - [A cast or arithmetic in a correlated subquery's select list made a join try every pair, or fail for a dropped outer row](sql-risky-item-costs-a-key.md)
@@ -532,6 +534,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [`SHOW TABLES` can list a server's table that the user may not read, if the rule denies its files in another catalog](security-listed-though-denied-by-a-link.md)
 - **Open:** [Session properties that limit scanned bytes and CPU time are ignored for a query on another user's view](security-session-limits-beneath-a-view.md)
 - **Open:** [The select list of a correlated `IN` or `LATERAL` subquery can raise an error for a row that matches no outer row](sql-correlation-does-not-guard-every-item.md)
+- **Open:** [A select list can raise an error for a row that a sorted `LIMIT`, `QUALIFY` or an aggregate's `FILTER` then drops](sql-item-fails-for-a-row-that-is-dropped-later.md)
 - **Open:** [A valid Iceberg table fails with `CORRUPT_FILE` if Spark left its file totals too high, PyIceberg appended, and Spark's snapshots expired](tables-high-totals-after-expiry.md)
 - **Open:** [A grouping or join by the key that orders many small files runs in very few tasks, which costs time](tables-key-ranges-of-small-files.md)
 - **Open:** [Grouping by a sound part of a text is refused if another part of it is not UTF-8](tables-sound-part-of-a-text-is-refused.md)
@@ -661,6 +664,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A write that a Trino client cancels just as it starts could have two lines in the audit log](promises-cancelled-write-has-two-lines.md)
 - [A page that was collected while it was read got `OUTPUT_LOST`, and not its query's own error](promises-collected-page-is-called-lost.md)
 - [A new coordinator that reached neither its peers nor the catalog answered a cancel with `COMMIT_UNKNOWN`](promises-cut-off-newcomer-cancels.md)
+- [A coordinator that alone was refused by the store failed a sound query for good, if the store then went down](promises-denial-is-final-in-an-outage.md)
 - [Statements for a catalog that hung filled the queue for planning, and others' `SELECT 1` got 429](promises-down-catalog-fills-the-queue.md)
 - [A flood of submissions is refused with 503 in place of 429](promises-flood-gets-503.md)
 - [On a slow ledger a cut-off owner kept its write from the peer that it had offered it to](promises-handover-on-slow-ledger.md)
@@ -736,6 +740,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A table of version 3 from which DuckDB had deleted twice failed with `CORRUPT_FILE` once it had some 70 manifests](tables-duckdbs-long-lists.md)
 - [Far-apart `integer`s that DuckDB wrote with `PARQUET_VERSION v2` give `CORRUPT_FILE`](tables-duckdbs-wide-deltas.md)
 - [A missing table was an outage, with Apache's REST server over a Hadoop catalog](tables-empty-answer-for-views.md)
+- [An Iceberg file on a disk gave `SNAPSHOT_GONE` for as long as its time lay in the future](tables-file-with-a-future-time.md)
 - [In a bucket, a folder named like `2024.parquet` or `source=a.csv` kept its table from being read](tables-folder-marker-taken-for-a-file.md)
 - [A Parquet footer with Dremio's own field gives `CORRUPT_FILE`](tables-footer-with-a-forks-field.md)
 - [One `Int128` column of Polars' makes its whole table `CORRUPT_FILE`](tables-int128-makes-a-table-corrupt.md)
@@ -798,6 +803,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Through REST a `RENAME` in doubt ended with `COMMIT_UNKNOWN` if the cluster's own next statement moved or dropped its table](writes-own-statement-overtakes-a-rename.md)
 - [A write can fail early with `CATALOG_UNAVAILABLE` if its coordinator was paused during the commit](writes-owners-pause-counts-against-the-catalog.md)
 - [An expiry ended with `COMMIT_UNKNOWN` because another table had been denied for a moment](writes-passing-denial-fails-an-expiry.md)
+- [An erased row's partition value stayed in a manifest if another engine had emptied the partition by position deletes](writes-position-deletes-keep-an-erased-partition.md)
 - [`CREATE OR REPLACE` ignored `format_version`](writes-replace-ignores-format-version.md)
 - [After `CREATE OR REPLACE TABLE`, Spark could not set a table's properties](writes-replace-leaves-a-metrics-mode.md)
 - [In version 3, an `UPDATE` of a table with a column `_row_id` wrote files that had the name twice](writes-row-id-twice-in-a-file.md)
@@ -811,6 +817,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A statement that took over a minute to be accepted lost its snapshot to an expiry](writes-slow-submission-loses-its-snapshot.md)
 - [An unfinished manifest list in a damaged table stopped the upkeep of every other table](writes-stray-list-stops-deletion.md)
 - [A file with a Latin-1 name in a folder of tables stopped expiry in every catalog](writes-stray-name-stops-expiry.md)
+- [On SeaweedFS, `DROP SCHEMA ... CASCADE` dropped the tables and kept the schema after a takeover, or if a table had been moved out](writes-successor-cascades-unchecked.md)
 - [An expiry that its check held back was committed unchecked by its next owner](writes-successor-expires-unchecked.md)
 - [Through REST, a write to a version 1 table without a UUID is tried in vain, and fails as retryable](writes-table-without-a-uuid.md)
 - [After an outage of a REST catalog, a write's private tag or name stayed for good, and its rows could not be erased](writes-unknown-commit-keeps-its-tag.md)
