@@ -241,3 +241,33 @@ def test_an_earlier_compaction_keeps_no_erased_partition(new_cluster, tmp_path, 
     ]:
         client.query(sql, catalog="w", schema="default")
     assert holders(tmp_path / "w", "zoe@") == []
+
+
+BY_MAIL = "partitioning = ARRAY['mail']"
+
+
+def holders_after_erasure(lake):
+    rows = lake.direct("ALTER TABLE t EXECUTE optimize", f"ALTER TABLE t {EXPIRE}", "SELECT mail FROM t")
+    assert ("zoe@",) not in rows
+    return holders(on_disk(lake.table().location()), "zoe@")
+
+
+@pytest.mark.parametrize("case", ["control", "partitioned later"])
+def test_position_deletes_empty_a_partition_beside_files_of_an_earlier_partitioning(lake, case):
+    lake.direct(f"CREATE TABLE t (n int, mail varchar) {f'WITH ({BY_MAIL})' * (case == 'control')}")
+    lake.direct("INSERT INTO t VALUES (1, 'ann@'), (2, 'bob@')")
+    if case != "control":
+        lake.direct(f"ALTER TABLE t SET PROPERTIES {BY_MAIL}")
+    lake.direct("INSERT INTO t VALUES (3, 'zoe@'), (4, 'cat@')")
+    [task] = lake.table().scan("mail = 'zoe@'").plan_files()
+    delete_positions(lake.table(), task.file, [0])
+    assert holders_after_erasure(lake) == []
+
+
+@pytest.mark.parametrize("who", ["holdfast", "pyiceberg"])
+def test_a_partition_that_had_another_engines_delete_file_is_erased(lake, who):
+    lake.direct(f"CREATE TABLE t (n, mail) WITH ({BY_MAIL}) AS VALUES (1, 'ann@'), (2, 'zoe@'), (3, 'zoe@')")
+    [task] = lake.table().scan("mail = 'zoe@'").plan_files()
+    delete_positions(lake.table(), task.file, [0])
+    lake.direct("DELETE FROM t WHERE mail = 'zoe@'") if who == "holdfast" else lake.table().delete("mail = 'zoe@'")
+    assert holders_after_erasure(lake) == []

@@ -324,3 +324,22 @@ def test_a_twin_in_a_folder_of_tables_keeps_what_it_has_inherited_though_its_nex
     on_disk(twin.metadata_location).with_name("00009-next.metadata.json").write_text("{")
     lake.direct("TRUNCATE TABLE t", f"ALTER TABLE t {EXPIRE}")
     assert not missing(needed)
+
+
+@pytest.mark.parametrize("look", ["SHOW TABLES FROM files.default", "DESCRIBE files.default.u"])
+def test_a_disk_whose_first_table_came_after_the_start_is_missed_too(tmp_path, iceberg_rest, look):
+    iceberg_rest.clear()
+    root, disk = tmp_path / "tables", tmp_path / "disk"
+    disk.mkdir()
+    root.symlink_to(disk)
+    with (
+        tempfile.TemporaryDirectory(dir="/dev/shm") as empty,
+        lake_cluster(tmp_path / "cluster", iceberg_rest.url, more_catalogs=[f"files={root}"]) as own,
+    ):
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        importer, _, all_files = source_with_an_importer(lake, location=f"file://{root}/u")
+        lake.other.drop_table(importer.name())
+        assert lake.run(look) == "complete"
+        root.unlink()
+        root.symlink_to(empty)
+        assert (lake.run(f"ALTER TABLE t {EXPIRE}"), missing(all_files)) == ("CORRUPT_FILE", set())

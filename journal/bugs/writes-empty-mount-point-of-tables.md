@@ -7,10 +7,10 @@ Kind: loss. State: open.
 
 **Cause.** An empty mount point lists as a catalog without tables.
 
-**Fix.** In part. [A root that has gone since the coordinator started](writes-unreadable-importer-in-a-folder.md) stops deletion. So does one that had tables at the start or at the latest check, and is now empty and on another device.
+**Fix.** In part. [A root that has gone since the coordinator started](writes-unreadable-importer-in-a-folder.md) stops deletion. So does one that had tables when this coordinator last looked, and is now empty and on another device.
 If an empty disk has replaced the old one, that lasts until its first table or a restart.
 
-What is left is a mount point that was empty whenever this coordinator looked, a bind mount within one file system, and a disk that is mounted at a single table's folder. Take two histories: in one the importer is removed while
+What is left is a mount point that was empty whenever this coordinator looked or that has stray folders in it, a bind mount within one file system, and a disk that is mounted at a single table's folder. Take two histories: in one the importer is removed while
 the coordinator is down, and in the other its disk is unmounted. The coordinator finds the same empty folder in both, and in the first the files must go. No record could part them:
 
 | option | why not |

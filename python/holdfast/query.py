@@ -12,7 +12,7 @@ import urllib3
 
 from .errors import Error, OperationalError, about
 from .progress import Progress
-from .transport import Transport
+from .transport import Transport, restored_meanwhile
 from .values import frame_of, plain
 
 if TYPE_CHECKING:
@@ -31,6 +31,7 @@ class Query:
         self.columns: list[tuple[str, str]] = [(column["name"], column["type"]) for column in status["columns"]]
         self._transport, self._progress, self._path = transport, progress, f"queries/{self.id}"
         self._writes: bool = status["writes"]
+        self._served_by: str | None = None
 
     def __repr__(self) -> str:
         return f"<holdfast.Query {self.id}: {', '.join(map(' '.join, self.columns))}>"
@@ -44,7 +45,7 @@ class Query:
 
     def acknowledge(self, page: int) -> None:
         """Records that the pages up to this one are safely consumed. `status()["acknowledged"]` then says so."""
-        self._request("POST", "/ack", {"page": page})
+        self._request("POST", "/ack", {"page": page}, cluster=self._served_by)
 
     def to_arrow(self) -> pa.Table:
         return pa.concat_tables(list(self.pages()))
@@ -92,6 +93,7 @@ class Query:
                         raise
                     clusters.add(cluster)
                     self._check_continuity(clusters)
+                    self._served_by = cluster
                     # Those past the end fail, and are never looked at.
                     while not last and len(ahead) < PAGES_AT_ONCE:
                         ahead.append(pool.submit(self._fetch, following, stop))
@@ -115,9 +117,8 @@ class Query:
     def _check_continuity(self, clusters: set[str | None]) -> None:
         """A restored cluster has another id, and may have put other rows into the pages of a query."""
         if len(clusters - {None}) > 1:
-            message = "the cluster was restored while this result was being read; read it again from its start"
             with about(self.id, self._writes):
-                raise OperationalError(message, "OUTPUT_LOST", retryable=True)
+                raise restored_meanwhile()
 
     def _fetch(self, number: int, stop: threading.Event) -> tuple[pa.Table, bool, str | None] | None:
         """The page, whether it is the last, and the id of the cluster that has served it."""

@@ -57,9 +57,19 @@ class Transport:
         self._pool.clear()
 
     def request(
-        self, method: str, path: str, body: dict | None = None, *, accept: str = "", stop: threading.Event | None = None
+        self,
+        method: str,
+        path: str,
+        body: dict | None = None,
+        *,
+        accept: str = "",
+        stop: threading.Event | None = None,
+        cluster: str | None = None,
     ) -> urllib3.BaseHTTPResponse:
-        """Tries the coordinators in turn until one says yes or no, the time is up, or `stop` is set."""
+        """Tries the coordinators in turn until one says yes or no, the time is up, or `stop` is set.
+
+        With `cluster`, only the cluster of that id may act on the request.
+        """
         stop = stop or threading.Event()
         started, timeout, probe = time.monotonic(), FIRST_TIMEOUT_SECONDS, FIRST_PROBE_SECONDS
         # A coordinator that is frozen, or behind a gateway, may get to it after another has said no.
@@ -69,7 +79,7 @@ class Transport:
             refusal, silence = None, None
             for url in self._in_turn():
                 try:
-                    send = functools.partial(self._send, url, method, path, body, accept, timeout)
+                    send = functools.partial(self._send, url, method, path, body, accept, timeout, cluster)
                     response = self._unless_silent(url, probe, send) if len(self._in_turn()) > 1 else send()
                 except HTTPError as error:
                     probe *= 2 if isinstance(error, ReadTimeoutError) else 1
@@ -85,6 +95,8 @@ class Transport:
                 if response.status < 300:
                     self._current = url
                     return response
+                if cluster and url in self._given and response.headers.get("Holdfast-Cluster", cluster) != cluster:
+                    raise restored_meanwhile()
                 refusal = _error(url, response)
                 if response.status not in TRY_ANOTHER:
                     refusal.is_unsettled |= is_on_its_way and method == "PUT"
@@ -147,11 +159,20 @@ class Transport:
         return list(dict.fromkeys([self._current, *self._urls]))
 
     def _send(
-        self, url: str, method: str, path: str, body: dict | None, accept: str, timeout: float
+        self,
+        url: str,
+        method: str,
+        path: str,
+        body: dict | None,
+        accept: str,
+        timeout: float,
+        cluster: str | None = None,
     ) -> urllib3.BaseHTTPResponse:
         headers = self._headers | {"Accept": accept or "application/json", "Content-Type": "application/json"}
         if url not in self._given:
             headers |= self._meant
+        if cluster:
+            headers["Holdfast-Cluster"] = cluster
         return self._pool.request(
             method,
             f"{url}/v1/{path}",
@@ -161,6 +182,11 @@ class Transport:
             retries=False,
             redirect=False,
         )
+
+
+def restored_meanwhile() -> errors.Error:
+    message = "the cluster was restored while this result was being read; read it again from its start"
+    return errors.OperationalError(message, "OUTPUT_LOST", retryable=True)
 
 
 def _error(url: str, response: urllib3.BaseHTTPResponse) -> errors.Error:

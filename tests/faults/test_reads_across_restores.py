@@ -8,6 +8,7 @@ import pytest
 
 import holdfast
 from harness import paths
+from harness.services.gateway import Answer, Gateway
 from harness.system.process import free_port
 from tests.faults.test_mistakes import kill_all
 from tests.faults.test_restores import restore_and_adopt, stop_and_back_up
@@ -55,3 +56,38 @@ def test_a_read_fails_across_a_restore_and_goes_on_across_a_restart(
         else:
             assert sorted([*first, *rest]) == list(range(ROWS))
     assert sorted(by_python(url)) == list(range(ROWS))
+
+
+def test_a_restored_cluster_takes_no_acknowledgement_of_its_originals_pages(new_cluster, tables, write_table, tmp_path):
+    write_table("t", f"SELECT range AS n FROM range({ROWS})", 5_000)
+    cluster, port = new_cluster(tables), free_port()
+    cluster.start(1, 0).client().submit("TABLE t", id="q", page_rows=PAGE_ROWS)
+    stop_and_back_up(cluster, tmp_path / "backup")
+    url = cluster.add_coordinator(port=port).url
+    cluster.start(0, 2).client().wait_ended("q")
+    next((query := holdfast.connect(url).attach("q")).pages())
+    next(shell := by_shell(url))
+
+    kill_all(cluster)
+    restore_and_adopt(cluster, tmp_path / "backup")
+    cluster.add_coordinator(port=port)
+    cluster.start(0, 2).client().wait_ended("q")
+
+    for go_on in (lambda: query.acknowledge(0), lambda: list(shell)):
+        with pytest.raises(holdfast.Error, match="OUTPUT_LOST: the cluster was restored"):
+            go_on()
+        assert cluster.client().status("q")["acknowledged"] is None
+    assert sum(page.num_rows for page in query.pages()) == ROWS
+    query.acknowledge(0)
+    assert cluster.client().status("q")["acknowledged"] == 0
+
+
+def test_the_shell_takes_no_missing_page_for_the_end_of_a_result(new_cluster, tables):
+    """As when a read began on a release that does not name its cluster, and the restored result has fewer pages."""
+    cluster = new_cluster(tables).start(1, 1)
+    cluster.client().query("SELECT value AS n FROM range(10)", id="q", page_rows=2)
+    with Gateway(cluster.urls()[0]) as gateway:
+        refusal = b'{"error": {"code": "PAGE_OUT_OF_RANGE", "message": "no such page", "retryable": false}}'
+        gateway.on(r"^GET \S*/pages/1", lambda _: Answer(416, refusal))
+        with pytest.raises(holdfast.Error, match="PAGE_OUT_OF_RANGE"):
+            list(by_shell(gateway.url))

@@ -20,7 +20,7 @@ pub struct FolderOfTables {
     storage: Storage,
     /// Whether the root was on a disk when the node started.
     was_on_disk: bool,
-    /// The device of a root on a disk, if it had tables at the start or at the latest check.
+    /// The device of a root on a disk, if it has had tables since the start or the latest check.
     device_with_tables: Mutex<Option<u64>>,
 }
 
@@ -35,6 +35,16 @@ impl FolderOfTables {
         let was_on_disk = root.volume == Volume::Disk && std::path::Path::new(&format!("/{}", root.path)).is_dir();
         let device_with_tables = Mutex::new(was_on_disk.then(|| device_if_used(&root)).flatten());
         Ok(Self { root, storage, was_on_disk, device_with_tables })
+    }
+
+    /// For a root whose first table has come since it was last checked.
+    async fn note_device(&self) {
+        if self.was_on_disk && self.device_with_tables.lock().is_none() {
+            let root = self.root.clone();
+            if let Ok(Some(device)) = tokio::task::spawn_blocking(move || device_if_used(&root)).await {
+                self.device_with_tables.lock().get_or_insert(device);
+            }
+        }
     }
 
     /// Fails if the tables have gone and the root is on another device, as when only their disk's mount point is left.
@@ -82,6 +92,7 @@ impl Metastore for FolderOfTables {
             return Ok(Vec::new());
         }
         let folders = self.storage.folders(&self.root).await?;
+        self.note_device().await;
         let names = folders.iter().filter_map(|folder| folder.filename());
         Ok(names.filter(|name| folder_name(name).is_some()).map(str::to_owned).collect())
     }
@@ -96,6 +107,7 @@ impl Metastore for FolderOfTables {
     }
 
     async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>> {
+        self.note_device().await;
         let name = folder_name(name).filter(|_| schema == DEFAULT_SCHEMA);
         Ok(name.map(|name| Definition::Folder(self.root.at(self.root.path.clone().join(name)))))
     }

@@ -18,7 +18,7 @@ use crate::off_thread::off_thread_for_a_while;
 const REWRITES_AT_ONCE: usize = 4;
 /// In the summary of a compaction that has left no bounds of deleted files in the manifests.
 const ERASED: &str = "holdfast.erased-bounds";
-/// In that of a compaction which has found no live row in so many of its files' partitions.
+/// In that of a compaction which may have left no live row in so many of its files' partitions.
 pub(super) const EMPTIED: &str = "holdfast.emptied-partitions";
 
 /// Lasts for all the rounds of one try, and looks at each manifest only once. So every round must remove the same files.

@@ -15,7 +15,7 @@ use axum::extract::{FromRequestParts, RawPathParams, Request, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 pub use base_url::BaseUrl;
 use holdfast_net::{ApiError, LINK_PATH};
@@ -56,13 +56,13 @@ pub fn router(service: Arc<QueryService>) -> Router {
 /// An address that a client has learnt may have passed to a coordinator of another cluster since, or of a copy of its own.
 /// Each answer names its cluster too, since a query has other pages after a restore.
 async fn only_if_meant(State(service): Service, request: Request, next: Next) -> Result<Response, ApiError> {
-    if let Some(meant) = request.headers().get(CLUSTER)
-        && *meant != service.ledger.cluster_id().map_err(QueryError::from)?
-    {
-        let other = ApiError::new(ErrorCode::Overloaded, "another cluster has this address now");
-        return Err(other.with_status(StatusCode::SERVICE_UNAVAILABLE));
-    }
-    let mut response = next.run(request).await;
+    let mut response = match request.headers().get(CLUSTER) {
+        Some(meant) if *meant != service.ledger.cluster_id().map_err(QueryError::from)? => {
+            let other = ApiError::new(ErrorCode::Overloaded, "another cluster has this address now");
+            other.with_status(StatusCode::SERVICE_UNAVAILABLE).into_response()
+        }
+        _ => next.run(request).await,
+    };
     if let Some(id) = service.ledger.cluster_id().ok().and_then(|id| id.parse().ok()) {
         response.headers_mut().insert(CLUSTER, id);
     }

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+const CLUSTER: &str = "holdfast-cluster";
 /// A coordinator answers a request for a page within 5 seconds, so one that is silent for longer is likely frozen.
 /// It doubles on every miss, for the request that really is slow.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(8);
@@ -185,10 +186,16 @@ impl Api {
         }
     }
 
+    /// The cluster that has served the latest read, if the request is about that query.
+    fn serving(&self, path: &str) -> Option<HeaderValue> {
+        let (id, _, cluster) = self.next_page.borrow().clone()?;
+        path.starts_with(&format!("queries/{id}/")).then_some(cluster)
+    }
+
     /// A restored cluster has another id, and may have put other rows into the pages of a query.
     fn check_continuity(&self, path: &str, reply: &Reply) -> Result<(), Error> {
         match (&*self.next_page.borrow(), &reply.cluster) {
-            (Some((id, _, earlier)), Some(now)) if earlier != now && path.starts_with(&format!("queries/{id}/")) => {
+            (Some((id, ..)), Some(now)) if self.serving(path).is_some_and(|earlier| earlier != now) => {
                 let message = format!(
                     "the cluster was restored while this result was being read; \
                      `holdfast attach {id} --from-page 0` reads it again"
@@ -245,6 +252,8 @@ impl Api {
                 .headers(self.session_headers.borrow().clone())
                 .header(ACCEPT, media_type);
             let request = body.iter().fold(request, |request, body| request.json(body));
+            // A restored cluster must take no acknowledgement of its original's pages.
+            let request = self.serving(&path).iter().fold(request, |request, it| request.header(CLUSTER, it));
             let outcome = tokio::select! {
                 outcome = exchange(request.timeout(timeout)) => outcome,
                 silence = self.falls_silent(index, probe), if self.urls.len() > 1 => {
@@ -300,7 +309,7 @@ async fn exchange(request: reqwest::RequestBuilder) -> reqwest::Result<Reply> {
     let retry_after = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
     let (status, retry_after) = (response.status(), retry_after.map(Duration::from_secs));
     let is_last_page = response.headers().get("holdfast-last").is_some_and(|value| value == "true");
-    let cluster = response.headers().get("holdfast-cluster").cloned();
+    let cluster = response.headers().get(CLUSTER).cloned();
     Ok(Reply { status, retry_after, is_last_page, cluster, body: response.bytes().await?.into() })
 }
 

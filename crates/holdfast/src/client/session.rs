@@ -98,7 +98,12 @@ impl Session {
         self.supervise(id, false, async |progress, screen| {
             let after_mark = self.api.status(id).await?.acknowledged.map_or(0, |page| page + 1);
             match self.print_pages(id, from_page.unwrap_or(after_mark), progress, screen).await {
-                Err(error) if from_page.is_none() && has_code(&error, ErrorCode::PageOutOfRange) => {
+                // In the middle of a read, a missing page is no end.
+                Err(error)
+                    if from_page.is_none()
+                        && has_code(&error, ErrorCode::PageOutOfRange)
+                        && self.api.status(id).await?.pages <= after_mark =>
+                {
                     progress.suspend(|| eprintln!("Every page has been read. --from-page 0 prints them again."));
                     Ok(Printed::default())
                 }

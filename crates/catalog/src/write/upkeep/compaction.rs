@@ -109,7 +109,7 @@ impl<'a> Compactor<'a> {
         remover: &mut Remover<'_>,
         summary: &mut Summary,
     ) -> Result<Vec<ManifestFile>> {
-        let (intent, is_partitioned) = (self.intent, !self.write.spec.is_unpartitioned());
+        let (intent, spec) = (self.intent, &self.write.spec);
         let replaced = self.validate(compaction, &current).await.map_err(|error| match error.code {
             ErrorCode::SnapshotGone => intent.conflict("had the snapshot that was read expired"),
             _ => error,
@@ -120,12 +120,15 @@ impl<'a> Compactor<'a> {
             return Err(corrupt(intent, format!("its manifests promise {had} rows to compact, but {has} were found")));
         }
 
-        if has < had && is_partitioned {
-            let [before, after] = [
-                targets.clone().map(|it| &it.partition).unique().count(),
-                files.iter().map(|it| &it.partition).unique().count(),
-            ];
-            summary.add((before > after).then(|| (EMPTIED, (before - after) as u64)));
+        if !spec.is_unpartitioned() {
+            let before: HashSet<_> = targets.clone().map(|it| &it.partition).collect();
+            let after = files.iter().map(|it| &it.partition).unique().count();
+            // Rows of an earlier partitioning go to new partitions, so the counts do not tell which have stayed.
+            let is_mixed = current.listed.iter().any(|it| it.partition_spec_id != spec.spec_id());
+            let emptied = if has < had { before.len().saturating_sub(if is_mixed { 0 } else { after }) } else { 0 };
+            let of_deletes = replaced.obsolete.iter().map(|it| &it.partition).filter(|it| !before.contains(it));
+            let doubtful = emptied + of_deletes.unique().count();
+            summary.add((doubtful > 0).then_some((EMPTIED, doubtful as u64)));
         }
 
         let leaving: HashSet<_> = targets.chain(&replaced.obsolete).map(Entry::identity).collect();
