@@ -184,6 +184,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [An Iceberg table that is read by location can show the rows of a commit that failed](tables-failed-commit-by-location.md)
 - **Open:** [A partitioned or external Hive table in a bucket gives a part of its rows while another engine moves its folder](tables-hive-table-that-is-being-moved.md)
 - **Open:** [An Iceberg file that is overwritten at its size is read as if it were unchanged, unless its time of writing shows that](tables-overwrite-that-keeps-its-time.md)
+- [`holdfast attach` took a missing page in the middle of a result for its end](clients-attach-ends-at-a-missing-page.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [The language of a Trino client was ignored: names of months and separators in numbers were always American](clients-language-is-ignored.md)
 - [A submission with `timezone` for `time_zone` ran in UTC](clients-misspelt-field-is-ignored.md)
@@ -195,6 +196,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`to_pandas` cast a column to the type of another of the same name](clients-to-pandas-twin-names.md)
 - [A view's columns lost their capitals](clients-view-loses-capitals.md)
 - [The shell, JSON and Python lost the zones of values and of parameters](clients-zones-are-lost.md)
+- [A reader acknowledged pages from before a restore to the restored cluster, and missed rows when it was run again](cluster-restore-takes-old-acknowledgements.md)
 - [A client that went on reading after a restore got rows twice, missed others, and was told of no error](cluster-trino-cursor-across-a-restore.md)
 - [After a restore, a query that was sent again took up the outputs and acknowledgements of its first run](cluster-two-lives-of-one-id.md)
 - [The console dropped the sign of `-0.0`, and reordered fields and keys](console-changes-values.md)
@@ -780,6 +782,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Dropping the last field that old files have of a row left a column that Trino and Spark could not read](writes-dropped-last-stored-field.md)
 - [An erased partition value stayed in the live manifest of a table that had been compacted](writes-earlier-compaction-keeps-a-partition.md)
 - [Another engine's append of no rows made a replacement fail with `COMMIT_CONFLICT`](writes-empty-append-fails-a-replacement.md)
+- [An erased partition's value stayed in a manifest if it had had a delete file, or the partitioning had changed](writes-erased-partition-stays-in-two-more-ways.md)
 - [Erased values stayed in the bounds and partitions of live manifests](writes-erased-values-stay-in-manifests.md)
 - [`expire_snapshots` waits up to a minute for slow submissions, even of statements on other tables](writes-expiry-awaits-every-submission.md)
 - [`expire_snapshots` said `complete` though the storage had refused its deletes, or stood still for minutes](writes-expiry-hides-refused-deletes.md)
