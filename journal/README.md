@@ -177,6 +177,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Hitting a query at a known point](fault-tests.md)
 - [The independent check](independent-check.md)
 - [Version 0.3 against fresh seeds, old reproductions and Trino's statements](release-swept.md)
+- [The fixes since 0.3 against fresh seeds and outside reproductions](swept-after-0.3.md)
 - [Two loops: `make check` and `make test`](test-loops.md)
 - [A benchmark in which churn is not free](benchmark-design.md)
 - [Measuring the peers fairly](measuring-peers.md)

@@ -115,6 +115,8 @@ Neither run had a late statement, a late expiry or a private name, as earlier on
 Seed 81004 had 8 cores, which builds, tests and a harsh run also used, at a load of 100 to 330 on the machine's 32. It **failed**: 80 reads and 12 expiries took over 180 s, and it made 36 compactions of the 60 required, and expired 109 snapshots of 300.
 All but two of the slow reads began in two spans of 13 and 8 minutes, when the load was highest, and many ran hundreds of tasks again. That points to a lack of CPU, and does not prove it. No other checker failed.
 
+Seed 81005, on `b8157cb7`, had 12 cores beside the tests, at a load of 50 to 300. No read was late, and no unused file stayed. It **failed** for [two slow expiries](bugs/writes-expiry-starts-its-check-anew.md).
+
 ## The changes to the checkers since 0.2
 - **Looser than it had to be, and mended:** where a statement of a race had ended unknown, each name could be explained by another order. So a rename could lose its table under both names
   unnoticed. Now one order must explain the reads in turn, and a forgery shows that.

@@ -44,3 +44,17 @@ One run of `scripts/bench soak`, on five cores of a machine that builds and test
 - **Workers** grew by about 1.3 MiB a minute to the end. An earlier profile showed footers and partial results. Those caches, and that of table data, are bounded, but an hour of this load does not fill them.
 - **Requests** rose by a quarter in the warehouse and doubled in the store, nearly all in the first 20 minutes. The collector looks at a write again whenever it is half as old again, which adds looks with the logarithm of the cluster's age, for a day.
 - **Keys in the store** have no trend after minute 10. The notes of writes are listed at up to a thousand for each sweep, in bursts.
+
+## An hour of `b8157cb7`
+One run, on four cores that tests were using too. It made 48,000 statements.
+
+| minute | 5 | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|---|
+| The larger coordinator, MiB | 156 | 195 | 301 | 305 | 311 | 326 | 332 |
+| The larger worker, MiB of 1,024 | 45 | 63 | 84 | 102 | 118 | 142 | 164 |
+| Requests to the warehouse, for each statement | 15.3 | 17.6 | 19.4 | 20.0 | 21.4 | 21.7 | 21.8 |
+| Keys listed there | 9.1 | 9.4 | 9.3 | 9.3 | 9.4 | 9.4 | 9.4 |
+| Requests to the store | 1.5 | 2.2 | 3.3 | 3.8 | 4.7 | 4.4 | 4.5 |
+| Keys listed there | 3.6 | 4.5 | 5.9 | 5.0 | 5.9 | 4.6 | 7.6 |
+
+Keys in the warehouse are now level. Requests rise until about minute 40, and end well above their start. Coordinators gain under 1 MiB a minute from minute 20, and workers 2, so **neither is shown to level off** within an hour.

@@ -443,6 +443,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [Under heavy overload a coordinator accepts more queries than it can finish before their clients give up](promises-overload-is-refused-late.md)
 - **Open:** [While one user attacks a cluster, another's statements can take over half a minute](security-siege-slows-other-users.md)
 - **Open:** [An outer join or `EXISTS` on either of two keys tries every pair of rows if its condition may fail, and can run to the time limit](sql-outer-join-on-either-key.md)
+- **Open:** [An expiry can take minutes while its coordinators are lost every few seconds](writes-expiry-starts-its-check-anew.md)
 - [Failed writes by Trino's protocol locked their user out for an hour](clients-failed-writes-lock-their-user-out.md)
 - [A Python cursor that was used again waited behind its own unread results](clients-reused-cursor-waits-behind-itself.md)
 - [An etcd at its quota was never compacted, so the documented cure failed](cluster-full-etcd-is-not-compacted.md)
