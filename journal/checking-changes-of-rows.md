@@ -111,6 +111,8 @@ Each had 600 s of churn and the sieges, on 14 cores of a shared machine whose lo
 
 Neither run had a late statement, a late expiry or a private name, as earlier ones with these seeds had. The check was not changed.
 
+A fresh seed, 61733, ran on `76d68f35` beside the tests. It **failed** for [one slow expiry](bugs/writes-expiry-starts-its-check-anew.md).
+
 ## The hour of `41e9b630`
 Seed 81004 had 8 cores, which builds, tests and a harsh run also used, at a load of 100 to 330 on the machine's 32. It **failed**: 80 reads and 12 expiries took over 180 s, and it made 36 compactions of the 60 required, and expired 109 snapshots of 300.
 All but two of the slow reads began in two spans of 13 and 8 minutes, when the load was highest, and many ran hundreds of tasks again. That points to a lack of CPU, and does not prove it. No other checker failed.
