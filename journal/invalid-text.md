@@ -20,6 +20,8 @@ idea, would have let the delete of `m\xFC` remove the row `m\xE4`.
 makes one of `FC B0` where Unicode's makes two. They agree on a lone bad byte and on a cut character.
 
 ## Pruning
+This section and the next describe `e79e07d1`, which replaced the bytes. [One escaped form](#one-escaped-form) has taken their place.
+
 Bounds, Bloom filters and buckets are of the stored bytes, and replacement does not keep order: `M\x80` < `Mü` < `M\u{FFFD}`. Both bounds
 may be valid while a value between them is not, so a footer does not show the need for care.
 
@@ -40,9 +42,38 @@ Replacement [made one text of several](bugs/tables-texts-that-differ-in-invalid-
 | **Refuse it where it is a key, is compared with another text, or is stored** | A grouping fails even if nothing collides. No task sees all the values, so none can know |
 | **A tag after the replaced text, which spells the stored bytes** | No function may see it. So it serves only columns whose values stay whole or are only measured, and the others are refused |
 
-`sql/exact_texts.rs` follows the lineage of columns through the optimized plan, and marks the scans. A function that takes several texts is taken to compare them,
+A pass of planning follows the lineage of columns through the optimized plan, and marks the scans. A function that takes several texts is taken to compare them,
 unless it is listed as one that only carries them. So a function that is added later errs towards a refusal. Valid text never reaches the check.
 
 
 A tag is U+0000, the bytes in hexadecimal, and the noncharacter U+FDD0. The result drops it only if it spells the very text before it, so valid text is changed only if it was made to imitate one,
 and only in a column that is a key. The scan's own filters see no tag. Runtime filters do, since they come from tagged keys.
+
+## One escaped form
+Both of those left the order wrong: `min(c)` and `c < 'Mü'` missed `M\x80`. And the refusals [failed copies and groupings](bugs/tables-invalid-text-is-misordered.md) that Trino runs.
+
+| option | what is wrong with it |
+|---|---|
+| Put the bytes into a `str` unchecked | Undefined behaviour in every function that walks characters, and Arrow's shuffle validates them |
+| Make all text `BinaryView` | Every function, cast and fast path changes, for a rare value |
+| A private-use character for each bad byte, as Python's `surrogateescape` | It passes through functions, but sorts as wrongly as U+FFFD |
+| Count every order among the uses that need a tag | Each `ORDER BY` and `max` of text gets a projection, and more queries are refused |
+| Escape each bad byte where it stands, keeping its order | `LIKE '%x'` still works, but every function must search all its texts for an escape |
+| **Escape from the first bad byte to the end, and give functions the private-use characters** (chosen) | Two forms, where one would be nicer |
+
+A valid text can sort where any bytes do: after the valid start, take the greatest character that sorts below the rest, then U+10FFFF, then the rest in hexadecimal.
+Keys, sorts, joins, runtime filters and footers' bounds then need no care at all. The form is converted in three places: the one call through which every kernel runs, the writer of files, and the writer of pages.
+A kernel gets characters if its signature names a type of text, since one that takes any type cannot look inside.
+
+It deleted the lineage in planning (450 lines), the four treatments of a column, and the second columns that `UPDATE` and `optimize` read as bytes.
+
+**A wrong guess.** For bytes above all characters, the first draft took U+10FFFF as the character before them. `ÿ\xFC` then sorted after `\xC4A`, whose form begins with `ÿ` and U+10FFFF. It is U+10FFFE now.
+
+**What valid text pays.** A function of characters looks at each text's length, and at its last bytes if that is a multiple of 32. That was not timed.
+Only a `LIKE` of an ASCII prefix is left to DataFusion, which would see the escaped form. Footers now prune by bounds that are not ASCII again. Manifests still do not, since Iceberg's Java writer orders replaced text.
+
+**What differs from Trino.**
+- A bad byte counts as one character. Trino's `length` skips those from 0x80 to 0xBF.
+- `checksum` and the sketches hash the escaped form, and `codepoint` gives the private-use character.
+- Valid text is changed only if it was made to imitate an escaped one, with two noncharacters in their exact places. One with U+10FFFF may sort on the wrong side of an invalid one.
+- In a batch that has an invalid text, the 128 private-use characters from U+10FE80 count as four each.

@@ -1,5 +1,6 @@
-"""Spark and Hive store any bytes in a string. What is not UTF-8 is shown with U+FFFD, but is not compared so."""
+"""Spark and Hive store any bytes in a string. What is not UTF-8 is shown with U+FFFD, but is compared as stored."""
 
+import hashlib
 import re
 from collections.abc import Iterator
 
@@ -8,27 +9,24 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import Client, Cluster, QueryFailed
+from harness import Client, Cluster
 from harness.known_issues import outcome
 
 pytestmark = pytest.mark.xdist_group("invalid-text")
 
 STORED = [b"Aachen", b"M\xfcnchen, a name too long to be inlined", None, "Köln".encode(), b"\xe6\x9d"]
 SEEN = [it and it.decode(errors="replace") for it in STORED]
-SORTED = [*sorted(filter(None, SEEN)), None]
+SORTED = [*(it.decode(errors="replace") for it in sorted(filter(None, STORED))), None]
 CAFE = "caf\ufffd"
 ENCODINGS = ["RLE_DICTIONARY", "PLAIN", "DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"]
 REPLACED = "from_utf8(to_utf8(town))"
+# In order. Each row group's bounds are valid, and its middle value lies outside them once it is replaced.
+BOUNDED = [b"Ma", b"M\x80", "Mü".encode(), "N😀".encode(), b"N\xfc", b"O", "Pÿ".encode(), b"P\xc4A", "PĀ".encode()]
 ROWS, BAD_ROW = 300_000, 200_000
 
 
 def text(values: list[bytes | None]) -> pa.Array:
     return pa.array(values, pa.binary()).view(pa.string())
-
-
-def assert_refused(client: Client, sql: str) -> None:
-    with pytest.raises(QueryFailed, match=r"cannot read the column .* of .*0\.parquet: .*not UTF-8"):
-        client.query(sql)
 
 
 @pytest.fixture(scope="module")
@@ -51,16 +49,14 @@ def client(tmp_path_factory) -> Iterator[Client]:
     for encoding in ENCODINGS[1:]:
         write(encoding.lower(), columns, use_dictionary=False, column_encoding=dict.fromkeys(leaves, encoding))
 
-    for name, pair in ("twins", [b"caf\xe8", b"caf\xe9"]), ("sound", ["cafè".encode(), "caf\ufffd".encode()]):
-        nested = {"l": pa.ListArray.from_arrays([0, 2, 2], text(pair))}
-        write(name, nested | {"id": [0, 1], "town": text(pair), "r": pa.StructArray.from_arrays([text(pair)], ["a"])})
+    pair = text([b"caf\xe8", b"caf\xe9"])
+    nested = {"l": pa.ListArray.from_arrays([0, 2, 2], pair), "r": pa.StructArray.from_arrays([pair], ["a"])}
+    write("twins", nested | {"id": [0, 1], "town": pair})
 
     late = {"id": range(ROWS), "town": text([b"\xfc" if id == BAD_ROW else b"town %d" % id for id in range(ROWS)])}
     write("whole", late, use_dictionary=False)
     write("paged", late, write_page_index=True, use_dictionary=False, row_group_size=70_000, data_page_size=10_000)
-    # Each row group's bounds are valid, and its middle value lies outside them once it is replaced.
-    groups = [b"Ma", b"M\x80", "Mü".encode(), "N😀".encode(), b"N\xfc", b"O"]
-    write("bounded", {"town": text(groups)}, row_group_size=3, write_page_index=True)
+    write("bounded", {"id": range(len(BOUNDED)), "town": text(BOUNDED)}, row_group_size=3, write_page_index=True)
     write("bloom", late, bloom_filter_options={"town": {"ndv": ROWS, "fpp": 0.05}}, compression="none")
     assert duckdb.sql(f"SELECT max(bloom_filter_length) FROM parquet_metadata('{tables}/bloom/*')").fetchall()[0][0]
 
@@ -73,13 +69,13 @@ def client(tmp_path_factory) -> Iterator[Client]:
 
 @pytest.mark.parametrize("table", ENCODINGS)
 def test_every_encoding_and_depth(client, table):
-    rows = client.query(f"SELECT town, l[1].town, m['\ufffd'] FROM {table} ORDER BY id").rows
+    rows = client.query(f"SELECT town, l[1].town, map_values(m)[1] FROM {table} ORDER BY id").rows
     assert rows == [(town,) * 3 for town in SEEN]
     for id, column in (0, "town"), (1, REPLACED), (3, "town"), (4, REPLACED):
         assert client.query(f"SELECT id FROM {table} WHERE {column} = '{SEEN[id]}'").rows == [(id,)]
     assert client.query(f"SELECT DISTINCT town FROM {table} ORDER BY 1").rows == [(it,) for it in SORTED]
-    for key in "lower(town)", "l[1].town", "map_keys(m)":
-        assert_refused(client, f"SELECT DISTINCT {key} FROM {table}")
+    for key, count in ("lower(town)", 5), ("l[1].town", 5), ("map_keys(m)", 1):
+        assert len(client.query(f"SELECT DISTINCT {key} FROM {table}").rows) == count
     assert client.query(f"SELECT count(DISTINCT town) FROM {table} WHERE id IN (0, 3)").rows == [(2,)]
 
 
@@ -117,38 +113,59 @@ def test_whole_texts_are_kept_apart_by_their_bytes(client, sql, expected):
 
 
 @pytest.mark.parametrize(
-    "sql",
+    ("sql", "expected"),
     [
-        "SELECT upper(town), count(*) FROM t GROUP BY 1",
-        "SELECT town, upper(town) FROM t GROUP BY 1",
-        "SELECT array_agg(DISTINCT town) FROM t",
-        "SELECT ARRAY[k] FROM (SELECT coalesce(town, '?') k FROM t GROUP BY 1)",
-        "SELECT CAST(k AS json) FROM (SELECT town k FROM t GROUP BY ROLLUP (town, id))",
-        "SELECT count(*) FROM t a JOIN t b ON a.town = lower(b.town)",
-        "SELECT DISTINCT x FROM t, UNNEST(l) u(x)",
-        "SELECT id FROM t WHERE try(town = r.a)",
-        "SELECT town = 'caf\ufffd' FROM t",
-        "SELECT CASE town WHEN 'caf\ufffd' THEN 1 END FROM t",
-        "SELECT histogram(town) FROM t",
-        "SELECT map_agg(town, id) FROM t",
-        "SELECT array_distinct(array_agg(town)) FROM t",
-        "SELECT cardinality(array_distinct(l)) FROM t",
-        "SELECT md5(to_utf8(town)) FROM t",
-        "SELECT md5(town) FROM t",
-        "SELECT url_encode(town) FROM t",
-        "SELECT CAST(town AS varbinary) FROM t",
+        ("SELECT upper(town), count(*) FROM t GROUP BY 1", [("CAF\ufffd", 1)] * 2),
+        ("SELECT substr(town, 1, 1), count(*) FROM t GROUP BY 1", [("c", 2)]),
+        ("SELECT town, upper(town) FROM t GROUP BY 1", [(CAFE, "CAF\ufffd")] * 2),
+        ("SELECT array_agg(DISTINCT town) FROM t", [([CAFE] * 2,)]),
+        ("SELECT ARRAY[k] FROM (SELECT coalesce(town, '?') k FROM t GROUP BY 1)", [([CAFE],)] * 2),
+        ("SELECT DISTINCT json_extract_scalar('{\"a\": \"' || town || '\"}', '$.a') FROM t", [(CAFE,)] * 2),
+        ("SELECT count(*) FROM t a JOIN t b ON a.town = lower(b.town)", [(2,)]),
+        ("SELECT DISTINCT x FROM t, UNNEST(l) u(x)", [(CAFE,)] * 2),
+        ("SELECT count(*) FROM t WHERE try(town = r.a)", [(2,)]),
+        ("SELECT town = 'caf\ufffd', CASE town WHEN 'caf\ufffd' THEN 1 END FROM t", [(False, None)] * 2),
+        ("SELECT cardinality(histogram(town)), cardinality(map_agg(town, id)) FROM t", [(2, 2)]),
+        ("SELECT array_distinct(array_agg(town)) FROM t", [([CAFE] * 2,)]),
+        ("SELECT cardinality(array_distinct(l)), contains(l, town) FROM t WHERE id = 0", [(2, True)]),
+        ("SELECT strpos(a.town, b.town) FROM t a, t b WHERE a.id = 0 ORDER BY b.id", [(1,), (0,)]),
     ],
 )
-def test_texts_that_differ_in_invalid_bytes_are_never_taken_for_one(client, sql):
-    assert_refused(client, re.sub(r"\bt\b", "twins", sql))
-    client.query(re.sub(r"\bt\b", "sound", sql))
+def test_texts_that_differ_in_invalid_bytes_are_never_taken_for_one(client, sql, expected):
+    assert client.query(re.sub(r"\bt\b", "twins", sql)).rows == expected
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        ("to_utf8(town)", b"caf\xe8"),
+        ("CAST(town AS varbinary)", b"caf\xe8"),
+        ("CAST(l AS array(varbinary))", [b"caf\xe8", b"caf\xe9"]),
+        ("md5(town)", hashlib.md5(b"caf\xe8").hexdigest()),
+        ("digest(town, 'sha256')", hashlib.sha256(b"caf\xe8").digest()),
+        ("url_encode(town)", "caf%E8"),
+        ("encode(town, 'hex')", "636166e8"),
+        ("octet_length(town)", 4),
+        ("to_utf8(reverse(upper(town)) || town)", b"\xe8FACcaf\xe8"),
+        ("to_utf8(CAST(town AS char(5)))", b"caf\xe8 "),
+        ("to_utf8(format('%s!', town))", b"caf\xe8!"),
+        ("to_utf8(regexp_replace(town, 'c(.*)', '$1'))", b"af\xe8"),
+        ("to_utf8(split(town, 'a')[2])", b"f\xe8"),
+        ("to_utf8(array_join(transform(l, x -> upper(x)), ','))", b"CAF\xe8,CAF\xe9"),
+        ("to_utf8(listagg(town, ',') WITHIN GROUP (ORDER BY id))", b"caf\xe8"),
+        ("to_utf8(array_max(l))", b"caf\xe9"),
+        ("to_utf8(town || chr(1113832))", b"caf\xe8" + chr(1113832).encode()),
+    ],
+)
+def test_functions_carry_the_stored_bytes(client, value, expected):
+    assert client.query(f"SELECT {value} FROM twins WHERE id = 0").rows == [(expected,)]
 
 
 @pytest.mark.parametrize(
     ("sql", "expected"),
     [
         ("SELECT count(town), max(town) FROM twins WHERE town LIKE 'caf_'", [(2, "caf\ufffd")]),
-        ("SELECT count(*) FROM twins WHERE strpos(town, '\ufffd') > 0 AND town NOT IN ('a', 'é')", [(2,)]),
+        (f"SELECT count(*) FROM twins WHERE town <> {REPLACED} AND town NOT IN ('a', 'é')", [(2,)]),
         ("SELECT length(town), count(*) FROM twins WHERE regexp_like(town, '^c') GROUP BY 1", [(4, 2)]),
         ("SELECT a.town || b.town FROM twins a JOIN twins b USING (id)", [("caf\ufffd" * 2,)] * 2),
         ("SELECT coalesce(town, r.a), IF(id = 0, town, r.a) FROM twins", [("caf\ufffd",) * 2] * 2),
@@ -157,7 +174,7 @@ def test_texts_that_differ_in_invalid_bytes_are_never_taken_for_one(client, sql)
             "SELECT array_agg(town), listagg(town) WITHIN GROUP (ORDER BY id) > '' FROM twins",
             [(["caf\ufffd"] * 2, True)],
         ),
-        ("SELECT count(DISTINCT town) FROM plain WHERE strpos(town, '\ufffd') = 0", [(2,)]),
+        (f"SELECT count(DISTINCT town) FROM plain WHERE town = {REPLACED}", [(2,)]),
         ("SELECT DISTINCT town FROM rle_dictionary WHERE town LIKE '%n' AND town <> 'Köln'", [("Aachen",)]),
         (f"SELECT {REPLACED}, count(*) FROM twins GROUP BY 1", [("caf\ufffd", 2)]),
     ],
@@ -174,9 +191,9 @@ def test_a_joins_runtime_filter_finds_a_bad_value(client, table):
 
 
 def test_bounds_lose_no_bad_value_of_a_join(client):
-    sql = "SELECT town FROM bounded WHERE town IN (SELECT town FROM bounded ORDER BY 1 OFFSET 2 LIMIT 2) ORDER BY 1"
-    assert client.query(sql).rows == [("M\ufffd",), ("N\ufffd",)]
-    assert client.query("SELECT count(*) FROM bounded a JOIN bounded b USING (town)").rows == [(6,)]
+    sql = "SELECT town FROM bounded WHERE town IN (SELECT town FROM bounded ORDER BY 1 OFFSET 1 LIMIT 4) ORDER BY 1"
+    assert client.query(sql).rows == [("M\ufffd",), ("Mü",), ("N😀",), ("N\ufffd",)]
+    assert client.query("SELECT count(*) FROM bounded a JOIN bounded b USING (town)").rows == [(9,)]
 
 
 def test_a_bad_value_after_many_good_ones(client):
@@ -188,13 +205,29 @@ def test_a_bad_value_after_many_good_ones(client):
 @pytest.mark.parametrize(
     ("condition", "expected"),
     [
-        ("town LIKE 'M\ufffd%'", ["M\ufffd"]),
-        ("town > 'Mü' AND town < 'N'", ["M\ufffd"]),
-        ("town > 'N' AND town < 'N😀'", ["N\ufffd"]),
+        ("town < 'Mü'", [0, 1]),
+        ("town > 'Mü' AND town < 'N'", []),
+        ("town > 'N😀' AND town < 'O'", [4]),
+        ("town BETWEEN 'Pÿ' AND 'PĀ'", [6, 7, 8]),
+        ("least(town, 'Mü') <> 'Mü'", [0, 1]),
+        ("ARRAY[town] < ARRAY['Mü']", [0, 1]),
+        ("town LIKE 'M\ufffd%'", []),
+        ("town LIKE 'M_'", [0, 1, 2]),
+        ("town LIKE '%A'", [7]),
+        ("town LIKE 'Pÿ%'", [6]),
+        ("town ILIKE 'pŸ%'", [6]),
+        ("starts_with(town, 'Pÿ')", [6]),
+        ("NOT starts_with(town, 'Pÿ') AND id > 5", [7, 8]),
     ],
 )
-def test_bounds_of_the_stored_bytes_lose_no_row(client, condition, expected):
-    assert client.query(f"SELECT town FROM bounded WHERE {condition} ORDER BY 1").rows == [(it,) for it in expected]
+def test_conditions_go_by_the_stored_bytes(client, condition, expected):
+    assert client.query(f"SELECT id FROM bounded WHERE {condition} ORDER BY 1").rows == [(it,) for it in expected]
+
+
+def test_texts_are_ordered_by_the_stored_bytes(client):
+    assert client.query("SELECT id FROM bounded ORDER BY town").rows == [(id,) for id in range(len(BOUNDED))]
+    sql = "SELECT to_utf8(min(town)), to_utf8(max(town)) FROM bounded WHERE id BETWEEN 1 AND 4"
+    assert client.query(sql).rows == [(BOUNDED[1], BOUNDED[4])]
 
 
 @pytest.mark.parametrize(
@@ -208,7 +241,7 @@ def test_bounds_of_the_stored_bytes_lose_no_row(client, condition, expected):
 )
 def test_a_text_equals_its_replacement_only_on_request(client, rows, expected):
     assert client.query(f"SELECT town FROM {rows.format(REPLACED)} ORDER BY 1").rows == [(it,) for it in expected]
-    assert outcome(client, f"SELECT town FROM {rows.format('town')}") in ([], "NOT_SUPPORTED")
+    assert client.query(f"SELECT town FROM {rows.format('town')}").rows == []
 
 
 def test_a_damaged_page_is_still_an_error(client):

@@ -268,20 +268,23 @@ def test_new_nested_columns_are_null_in_old_files(place):
 def test_no_copy_replaces_the_stored_bytes_of_text_unasked(place, add_file):
     place.run("CREATE TABLE t (id bigint, name varchar)")
     add_file(id=[1, 2], name=pa.array([b"caf\xe8", b"tea"]).view(pa.string()))
-    place.run("CREATE TABLE u AS SELECT * FROM t WHERE name NOT LIKE 'caf%'")
+    place.run("CREATE TABLE u WITH (partitioning = ARRAY['bucket(name, 64)']) AS SELECT * FROM t WHERE id = 2")
     for sql in [
         "CREATE OR REPLACE TABLE t AS TABLE t",
-        "CREATE TABLE v AS SELECT ARRAY[upper(name)] AS names FROM t",
-        "INSERT INTO u TABLE t",
         "UPDATE t SET name = trim(name)",
+        "CREATE TABLE v AS SELECT ARRAY[upper(name)] AS names, to_utf8(name) AS bytes FROM t WHERE id = 1",
+        "MERGE INTO u USING t ON t.id < u.id WHEN MATCHED THEN UPDATE SET name = t.name",
         "MERGE INTO u USING t ON t.id = u.id WHEN NOT MATCHED THEN INSERT VALUES (t.id, t.name)",
-        "MERGE INTO u USING t ON t.id < u.id WHEN MATCHED AND t.id = 1 THEN UPDATE SET name = t.name "
-        "WHEN MATCHED THEN UPDATE SET id = 0",
+        "INSERT INTO u SELECT * FROM t WHERE id = 1",
     ]:
-        refused(place, sql, "column name .* not UTF-8")
+        place.run(sql)
+    assert place.run("SELECT to_utf8(names[1]), bytes FROM v") == [(b"CAF\xe8", b"caf\xe8")]
+    assert place.run("SELECT count(*) FROM u JOIN t USING (name)") == [(3,)]
+    files = [path.removeprefix("file://") for (path,) in place.run('SELECT DISTINCT "$path" FROM u')]
+    assert {name for it in files for name in pq.read_table(it)["name"].cast(pa.binary()).to_pylist()} == {b"caf\xe8"}
+    refused(place, "CREATE TABLE w WITH (partitioning = ARRAY['name']) AS TABLE t", "not UTF-8")
     place.run("UPDATE t SET name = from_utf8(to_utf8(name))")
-    place.run("INSERT INTO u TABLE t")
-    assert place.run("SELECT name FROM u ORDER BY id") == [("caf\ufffd",), ("tea",), ("tea",)]
+    assert place.run("SELECT to_utf8(name) FROM t ORDER BY id") == [("caf\ufffd".encode(),), (b"tea",)]
 
 
 @through_rest

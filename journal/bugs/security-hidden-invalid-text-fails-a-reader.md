@@ -9,7 +9,6 @@ Kind: promise. State: fixed.
 
 **Fix.** The scan gives it [a tag](../invalid-text.md#keys-and-copies), and it is refused only as it leaves the barrier. A mask's function of the column refuses it only if an invalid byte gets into the result.
 The scan still refuses it within an array or a map that is compared, in a comparison with a constant that has U+FFFD, and where the rule's own function takes two texts.
-
-**Cost.** One more pass over such a column of a barrier. A join's runtime filter does not reach its scan if a function also takes the key.
+[One escaped form](../invalid-text.md#one-escaped-form) has since replaced that.
 
 **Test.** `tests/test_hidden_invalid_text.py`

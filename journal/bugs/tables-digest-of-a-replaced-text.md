@@ -8,5 +8,6 @@ Kind: wrong. State: fixed.
 **Cause.** Only a function with a `varbinary` result counted as a conversion to bytes.
 
 **Fix.** These three and `encode` count too.
+[One escaped form](../invalid-text.md#one-escaped-form) has since replaced that.
 
 **Test.** `tests/test_invalid_text.py`

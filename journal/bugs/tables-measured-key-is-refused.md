@@ -7,8 +7,7 @@ Kind: promise. State: fixed.
 
 **Cause.** A key needs [a tag](../invalid-text.md#keys-and-copies), which no function may see. A correlated subquery makes a key of each outer column that it reads.
 
-**Fix.** A function that takes the column itself, compares it with no other text and gives no text gets it without its tag (`sql/exact_texts.rs`).
-
-**Cost.** Such a call first looks at the end of each text, if the column is a key too.
+**Fix.** A function that takes the column itself, compares it with no other text and gives no text gets it without its tag.
+[One escaped form](../invalid-text.md#one-escaped-form) has since replaced that.
 
 **Test.** `tests/test_invalid_text.py::test_whole_texts_are_kept_apart_by_their_bytes`

@@ -7,8 +7,7 @@ Kind: promise. State: fixed.
 
 **Cause.** Arrow's text cannot hold the bytes, and with U+FFFD in their place several texts are one.
 
-**Fix.** Such a value [gets a tag](../invalid-text.md#keys-and-copies) that spells its bytes, and the result leaves that out. A column of which a function makes another text [is still refused](tables-sound-part-of-a-text-is-refused.md).
-
-**Cost.** A query that shows such a key has one more projection, which looks at the end of each text of the result.
+**Fix.** Such a value [gets a tag](../invalid-text.md#keys-and-copies) that spells its bytes, and the result leaves that out. A column of which a function makes another text [was still refused](tables-sound-part-of-a-text-is-refused.md).
+[One escaped form](../invalid-text.md#one-escaped-form) has since replaced that.
 
 **Test.** `tests/test_invalid_text.py::test_whole_texts_are_kept_apart_by_their_bytes`

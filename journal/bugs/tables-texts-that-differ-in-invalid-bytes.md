@@ -9,7 +9,6 @@ Kind: wrong. State: fixed.
 
 **Fix.** Planning traces each key, comparison of texts, conversion to bytes and written value back to its columns. Their scans refuse such a value, and name the column, the file and the remedy.
 Other columns are replaced as before. [The journal](../invalid-text.md#keys-and-copies) has the ways that were weighed.
-
-**Cost.** A grouping by a function of such a column fails, though no other value may collide. [Whole values are kept apart](tables-one-bad-byte-fails-a-grouping.md). `from_utf8(to_utf8(c))` gives the former answer.
+[One escaped form](../invalid-text.md#one-escaped-form) has since replaced that.
 
 **Test.** `tests/test_invalid_text.py::test_texts_that_differ_in_invalid_bytes_are_never_taken_for_one`; `tests/test_transitions.py::test_no_copy_replaces_the_stored_bytes_of_text_unasked`

@@ -34,7 +34,6 @@ pub use catalog::Catalog;
 pub use catalogs::{CatalogUrl, Catalogs};
 pub use exact::ExactStatistic;
 pub use found::Found;
-pub use holdfast_tables::invalid_text::{InvalidText, may_be_replaced};
 use holdfast_tables::off_thread;
 pub use holdfast_tables::prune::Bounds;
 pub use holdfast_tables::schema::MetadataColumn;
@@ -46,8 +45,7 @@ pub use name::{AsOf, MetadataTable, Selection, TableName};
 pub use snapshot::SnapshotIdentity;
 pub use table::{
     comment_of, declaration_of, exact_statistic, has_files, identity_of, is_same_snapshot, snapshot_id_of,
-    unfiltered_partition_columns, with_all_statistics, with_exact_texts, with_metadata_columns, with_subfields,
-    with_summary_rows,
+    unfiltered_partition_columns, with_all_statistics, with_metadata_columns, with_subfields, with_summary_rows,
 };
 pub use view::View;
 pub use write::gate::{InUse, LiveWrite, Queries};

@@ -1,6 +1,6 @@
 //! A pinned snapshot as DataFusion sees it, whatever the table's format.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::sync::Arc;
 
@@ -21,7 +21,6 @@ use holdfast_plan::split::{Splits, keep_by_path};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, external, unsupported};
-use holdfast_tables::invalid_text::InvalidText;
 use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::{MetadataColumn, TableColumn, schema_of};
 use itertools::Itertools;
@@ -42,8 +41,6 @@ pub struct Table {
     summarized_by: Option<Vec<Expr>>,
     /// If present, these replace the snapshot's own. See [`with_all_statistics`].
     statistics: Option<Arc<Statistics>>,
-    /// By their positions, the columns in which text that is not UTF-8 is not simply replaced.
-    exact_texts: BTreeMap<usize, InvalidText>,
 }
 
 /// A metadata column or a subfield, which a query reads beside the snapshot's own columns.
@@ -65,7 +62,6 @@ impl Table {
             added: Vec::new(),
             summarized_by: None,
             statistics: None,
-            exact_texts: BTreeMap::new(),
         }
     }
 
@@ -90,11 +86,6 @@ impl Table {
     fn column(&self, position: usize) -> &TableColumn {
         let stored = self.snapshot.columns();
         stored.get(position).unwrap_or_else(|| &self.added[position - stored.len()].column)
-    }
-
-    fn scanned_column(&self, position: usize) -> TableColumn {
-        let invalid_text = self.exact_texts.get(&position).copied().unwrap_or(InvalidText::Replace);
-        TableColumn { invalid_text, ..self.column(position).clone() }
     }
 
     fn estimates(&self) -> Statistics {
@@ -172,14 +163,6 @@ pub fn with_summary_rows(
         && summaries::are_likely(iceberg, names, &alike);
     let added = vec![AddedColumn { column, root: None }];
     fits.then(|| Arc::new(Table { summarized_by: Some(alike), ..table.extended(added) }) as _)
-}
-
-/// The same table, whose scan treats text that is not UTF-8 so in these columns. `None` if it is not a table of files.
-pub fn with_exact_texts(
-    pinned: &dyn TableProvider,
-    exact_texts: BTreeMap<usize, InvalidText>,
-) -> Option<Arc<dyn TableProvider>> {
-    Some(Arc::new(Table { exact_texts, ..pinned.downcast_ref::<Table>()?.clone() }))
 }
 
 /// The same table, with the statistics that `SHOW STATS` gives. `None` if they are those that it has.
@@ -338,7 +321,7 @@ impl TableProvider for Table {
             let message = format!("the column {column} of {table} has {reason}, which is not supported; leave it out");
             return Err(external(unsupported(message)));
         }
-        let columns: Vec<_> = read.iter().map(|&column| self.scanned_column(column)).collect();
+        let columns: Vec<_> = read.iter().map(|&column| self.column(column).clone()).collect();
         let read_schema = schema_of(&columns);
         let input = DFSchema::try_from(read_schema.clone())?;
         let physical = |filter: &Expr| state.create_physical_expr(unnormalize_col(filter.clone()), &input);

@@ -11,6 +11,7 @@ mod codec;
 pub mod datetime;
 mod environment;
 pub mod error;
+pub mod escaped_text;
 pub mod failure;
 pub mod json;
 pub mod kernel;
@@ -25,7 +26,6 @@ pub mod registry;
 mod same_type;
 mod session;
 mod sketch;
-pub mod tagged_text;
 pub mod text;
 mod typed;
 pub mod types;
@@ -61,6 +61,5 @@ fn register(registry: &mut Registry) {
     lambda::register(registry);
     json::register(registry);
     only_row::register(registry);
-    tagged_text::register(registry);
     partition::register(registry);
 }

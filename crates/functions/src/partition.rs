@@ -6,9 +6,9 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, Int32Array, String
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Int32Type, Int64Type, TimeUnit};
 use datafusion::common::{Result, internal_err};
-use holdfast_protocol::ErrorCode;
 
-use crate::error::{error, overflow, quoted};
+use crate::error::overflow;
+use crate::escaped_text::{replaced, stored};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
 const MICROSECONDS_IN_HOUR: i64 = 3_600_000_000;
@@ -31,10 +31,9 @@ const DAY: Kernel = Kernel::new("$partition_day", |call| from_days(call, |days| 
 const HOUR: Kernel = Kernel::new("$partition_hour", hours);
 const BUCKET: Kernel = Kernel::new("$partition_bucket", bucket);
 const TRUNCATE: Kernel = Kernel::new("$partition_truncate", truncate);
-const TEXT: Kernel = Kernel::new("$partition_text", text);
 
 pub(crate) fn register(registry: &mut Registry) {
-    registry.kernels(&[YEAR, MONTH, DAY, HOUR, BUCKET, TRUNCATE, TEXT]);
+    registry.kernels(&[YEAR, MONTH, DAY, HOUR, BUCKET, TRUNCATE]);
 }
 
 impl Transform {
@@ -52,27 +51,6 @@ impl Transform {
             Self::Truncate(width) => TRUNCATE.call(vec![value, Typed::bigint(width.into())], ty, context),
         })
     }
-}
-
-/// The identity partition of text that is given as its stored bytes. It fails unless they are UTF-8, as a manifest's must be:
-/// readers take the column from the partition, and would lose the bytes.
-pub fn identity_of_stored_text(bytes: Typed, context: &Context) -> Typed {
-    TEXT.call(vec![bytes], Type::Varchar(None), context)
-}
-
-fn text(call: &Invocation) -> Result<ArrayRef> {
-    let refusal = |bytes: &[u8]| {
-        let text = quoted(&String::from_utf8_lossy(bytes));
-        let remedy = "update the value, or partition by bucket or truncate";
-        error(
-            ErrorCode::NotSupported,
-            format!("the stored text {text} is not UTF-8, and so cannot be a partition; {remedy}"),
-        )
-    };
-    let values = call.array(0)?;
-    let texts =
-        values.as_binary_view().iter().map(|it| it.map(|it| str::from_utf8(it).map_err(|_| refusal(it))).transpose());
-    Ok(Arc::new(texts.collect::<Result<StringViewArray>>()?))
 }
 
 /// A whole number or a date as it is, and any time in microseconds.
@@ -119,7 +97,7 @@ pub fn buckets(values: &ArrayRef, count: i64) -> Result<Int32Array> {
         (i64::from(hash & i32::MAX as u32) % count) as i32
     };
     Ok(match values.data_type() {
-        DataType::Utf8View => values.as_string_view().iter().map(|text| Some(of(text?.as_bytes()))).collect(),
+        DataType::Utf8View => values.as_string_view().iter().map(|text| Some(of(&stored(text?)))).collect(),
         DataType::BinaryView => values.as_binary_view().iter().map(|bytes| bytes.map(of)).collect(),
         DataType::FixedSizeBinary(_) => values.as_fixed_size_binary().iter().map(|bytes| bytes.map(of)).collect(),
         DataType::Decimal128(..) => values.as_primitive::<Decimal128Type>().unary(|unscaled| {
@@ -148,8 +126,10 @@ fn truncate(call: &Invocation) -> Result<ArrayRef> {
             Arc::new(floors.with_data_type(decimal.clone()))
         }
         DataType::Utf8View => {
+            // A manifest holds only UTF-8.
             let end = |text: &str| text.char_indices().nth(width as usize).map_or(text.len(), |(end, _)| end);
-            Arc::new(StringViewArray::from_iter(values.as_string_view().iter().map(|it| it.map(|it| &it[..end(it)]))))
+            let texts = Vec::from_iter(values.as_string_view().iter().map(|text| text.map(replaced)));
+            Arc::new(StringViewArray::from_iter(texts.iter().map(|it| it.as_ref().map(|it| &it[..end(it)]))))
         }
         DataType::BinaryView => {
             let starts = values.as_binary_view().iter().map(|it| it.map(|it| &it[..it.len().min(width as usize)]));

@@ -7,7 +7,6 @@ use arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::scalar::ScalarValue;
 use holdfast_tables::convert::Conversion;
 use holdfast_tables::error::{Result, decoding};
-use holdfast_tables::invalid_text::InvalidText;
 use holdfast_tables::schema::{Identity, TableColumn, map_of, null};
 use iceberg::spec::{Datum, Literal, MappedField, NameMapping, NestedField, PrimitiveLiteral, PrimitiveType, Type};
 use itertools::Itertools;
@@ -105,7 +104,6 @@ pub fn column(field: &NestedField, names: &Names) -> (TableColumn, Refusal) {
             default,
             metadata: None,
             conversion: Conversion::Exact,
-            invalid_text: InvalidText::Replace,
         },
         refusal,
     )

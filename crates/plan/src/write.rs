@@ -40,8 +40,6 @@ pub struct WriteSpec {
     pub metrics: BTreeMap<i32, Metrics>,
     /// Present if the statement changes rows that the table has.
     pub target: Option<Arc<TargetSnapshot>>,
-    /// Whether the rows have their text as bytes. What they keep of stored rows need not be UTF-8.
-    pub has_text_as_bytes: bool,
     /// Whether the storage refuses other names than `*.parquet`, so that deletion vectors get those too. Readers go by the manifest.
     pub takes_only_parquet_names: bool,
     /// For a compaction whose rows stay in their partitions: how many consecutive splits of its scan each partition has.

@@ -60,7 +60,7 @@ impl Scan {
         let (dynamic, fixed): (Vec<_>, Vec<_>) = exec.hints.iter().cloned().partition(is_dynamic);
         Arc::new(Self {
             output: exec.spec.schema(),
-            filters: Filters::new(&exec.filters, &exec.may_fail, exec.added_filters, &dynamic, &read),
+            filters: Filters::new(&exec.filters, &exec.may_fail, &dynamic, &read),
             strategist: Strategist::new(&exec, &read, Pruner::new(&read, exec.filters.iter().chain(&fixed))),
             read,
             dynamic,
@@ -136,7 +136,7 @@ impl Scan {
 
     /// Those of the split that the filters and hints, as they stand, cannot rule out.
     pub(crate) fn row_groups(&self, split: &Split, file: Arc<OpenFile>) -> Vec<(Arc<OpenFile>, RowGroup)> {
-        let keep = |pruner: &Pruner| pruner.keep(&file.footer.row_counts(), |column| file.bounds(column));
+        let keep = |pruner: &Pruner| pruner.for_footers().keep(&file.footer.row_counts(), |column| file.bounds(column));
         let keep = keep(&self.strategist.pruner)
             .into_iter()
             .zip(keep(&Pruner::new(&self.read, &self.dynamic)))

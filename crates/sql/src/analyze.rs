@@ -12,7 +12,6 @@ use crate::bind::{
     Bound, PinnedTables, bind, bind_compaction, bind_row_changes, bind_with_signature, bind_write, mentions,
     output_columns, reading_of,
 };
-use crate::exact_texts::mark_exact_texts;
 use crate::limits::Memory;
 use crate::optimize::{
     Capacity, avoid_cliffs, declare_recursions_nullable, guard_risky_conditions, optimize, share_scans,
@@ -473,8 +472,8 @@ fn optimized(Bound { plans, columns, .. }: Bound, request: &Request, capacity: C
     plans.iter().try_for_each(limits::check_plan)?;
     let plans = share_scans(plans.optimize(optimize)?)?;
     let plans = plans.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
-    let plans = plans.rewrite(|plan, _| declare_recursions_nullable(guard_risky_conditions(plan)?))?;
-    let Plans { root, shared, .. } = mark_exact_texts(plans, request.write.is_some())?;
+    let Plans { root, shared, .. } =
+        plans.rewrite(|plan, _| declare_recursions_nullable(guard_risky_conditions(plan)?))?;
     let all = || shared.iter().map(|shared| &shared.plan).chain([&root]);
     limits::check_constants(all())?;
     let listings = metadata::demands(all())?;

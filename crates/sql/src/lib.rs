@@ -6,7 +6,6 @@
 
 mod analyze;
 mod bind;
-mod exact_texts;
 mod limits;
 mod metadata;
 mod optimize;

@@ -1,8 +1,7 @@
-//! Text in a file that is not UTF-8. Spark and Hive store any bytes in a string, and SQL sees U+FFFD for the invalid ones,
-//! unless the query needs the text exactly.
+//! Text in a file that is not UTF-8. A scan reads it as bytes, and escapes those in a way that keeps their order.
 //!
-//! A file's bounds, Bloom filters and bucket are of the stored bytes, so they need care: the stored `M\x80` sorts before
-//! `Mü`, but the `M\u{FFFD}` that SQL sees sorts after it.
+//! A footer's bounds are of the stored bytes, and so hold. A manifest's need care, since Iceberg's Java writer first puts U+FFFD
+//! for the invalid bytes. The stored `M\x80` sorts before `Mü`, but its `M\u{FFFD}` sorts after it.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -16,7 +15,6 @@ use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
 use datafusion::scalar::ScalarValue;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::file::metadata::{FileMetaData, ParquetMetaDataBuilder};
-use serde::{Deserialize, Serialize};
 
 use crate::leaves::{leaf_types, map_leaves};
 use crate::prune::Bounds;
@@ -25,29 +23,6 @@ use crate::stored_schema::without_text_annotations;
 use crate::subfields::StoredField;
 
 const REPLACEMENT: char = char::REPLACEMENT_CHARACTER;
-
-/// What a scan does with a value that is not UTF-8.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum InvalidText {
-    Replace,
-    /// For a column whose whole values the query tells apart. Replacement alone would make one text of several.
-    Tag,
-    /// For one that the query stores, or tells apart and also computes with.
-    Refuse,
-    /// The same, but the scan's filters see the value replaced, and so may drop its row first.
-    RefuseAfterFilters,
-}
-
-impl InvalidText {
-    /// How a filter sees the value. The scan's `own` are conditions of the query, and the others come from its operators.
-    pub fn in_filter(self, is_own: bool) -> Self {
-        match self {
-            Self::RefuseAfterFilters => Self::Replace,
-            Self::Tag if is_own => Self::Replace,
-            same => same,
-        }
-    }
-}
 
 /// The same reader, but one that decodes text as bytes. `None` if it decodes no part of `field` as text.
 ///
@@ -66,7 +41,7 @@ pub fn bytes_reader(reader: &ArrowReaderMetadata, field: &StoredField) -> Option
     ArrowReaderMetadata::try_new(metadata.build().into(), options).ok()
 }
 
-/// The same column, read with its text as the stored bytes. Two values that SQL sees as one then stay apart.
+/// The same column, read with its text as the stored bytes.
 pub fn bytes_column(column: &TableColumn) -> TableColumn {
     TableColumn { field: bytes_field(&column.field), ..column.clone() }
 }
@@ -85,13 +60,18 @@ fn bytes_type(leaf: &DataType) -> DataType {
     }
 }
 
-/// Whether a row with this value may be stored as other bytes than the value's own.
+/// Whether a manifest may have this value for other stored bytes than its own.
 pub fn may_be_replaced(value: &ScalarValue) -> bool {
     value.try_as_str().flatten().is_some_and(|text| text.contains(REPLACEMENT))
 }
 
-/// Whether `filter` may pass a replaced text whose stored bytes it would fail. Equality and prefixes cannot, unless they
-/// name U+FFFD. Nor can an order against ASCII, since an invalid byte and its replacement both sort after all of that.
+/// Whether a constant may be the escaped form of a text, in which no Bloom filter or bucket has it. Each has this character.
+pub(crate) fn may_be_escaped(value: &ScalarValue) -> bool {
+    value.try_as_str().flatten().is_some_and(|text| text.contains(char::MAX))
+}
+
+/// Whether `filter` may pass stored bytes whose replacement it would fail. Equality and prefixes cannot, unless their constant is
+/// escaped. Nor can an order against ASCII, since an invalid byte and its replacement both sort after all of that.
 pub(crate) fn is_sensitive(filter: &Arc<dyn PhysicalExpr>) -> bool {
     let has_literal = |expr: &Arc<dyn PhysicalExpr>, test: fn(&ScalarValue) -> bool| {
         expr.exists(|node| Ok(node.downcast_ref::<Literal>().is_some_and(|it| test(it.value()))))
@@ -100,12 +80,12 @@ pub(crate) fn is_sensitive(filter: &Arc<dyn PhysicalExpr>) -> bool {
         let is_order = node.downcast_ref::<BinaryExpr>().is_some_and(|it| matches!(it.op(), Lt | LtEq | Gt | GtEq));
         Ok(is_order && has_literal(node, |value| value.try_as_str().flatten().is_some_and(|text| !text.is_ascii()))?)
     };
-    has_literal(filter, may_be_replaced).unwrap_or(true) || filter.exists(orders_beyond_ascii).unwrap_or(true)
+    has_literal(filter, may_be_escaped).unwrap_or(true) || filter.exists(orders_beyond_ascii).unwrap_or(true)
 }
 
-/// Widens bounds of stored text so that they also hold after replacement.
+/// Widens bounds of replaced text so that they also hold for the stored bytes.
 ///
-/// A bound that has U+FFFD is widened for every filter, since Iceberg's Java writer puts replaced text in its manifests.
+/// A bound that has U+FFFD is widened for every filter, since valid values that lay within it may now lie beyond.
 pub(crate) fn widened(bounds: Bounds, is_filter_sensitive: bool) -> Bounds {
     let widen = |ends: ArrayRef, widen_one: fn(&str) -> Option<Cow<'_, str>>| {
         let is_unsafe = |end: &str| !end.is_ascii() && (is_filter_sensitive || end.contains(REPLACEMENT));
@@ -118,9 +98,9 @@ pub(crate) fn widened(bounds: Bounds, is_filter_sensitive: bool) -> Bounds {
     Bounds { min: widen(bounds.min, lower_bound), max: widen(bounds.max, upper_bound), nulls: bounds.nulls }
 }
 
-/// Cuts a bound before its first character that U+FFFD does not sort after.
+/// Cuts a bound before its first character that is not ASCII.
 fn lower_bound(bound: &str) -> Option<Cow<'_, str>> {
-    bound.split(|it| it >= REPLACEMENT).next().map(Cow::from)
+    bound.split(|it: char| !it.is_ascii()).next().map(Cow::from)
 }
 
 /// Ends a bound with the greatest character, in place of its first that is not ASCII. `None` if it has that character.
@@ -136,18 +116,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn widened_bounds_hold_for_every_replaced_value() {
-        let valid = ["", "a", "ü", "東", "\u{fffd}", "😀", "\u{10ffff}"].map(str::as_bytes);
+    fn widened_bounds_of_replaced_text_hold_for_the_stored_bytes() {
+        let valid = ["", "a", "ü", "東", "\u{fffd}", "😀", "\u{10fffe}"].map(str::as_bytes);
         let parts = valid.into_iter().chain([&b"\x80"[..], b"\xc3", b"\xe6\x9d", b"\xf0\x9f", b"\xfc"]);
         let values = iproduct!(parts.clone(), parts).map(|(a, b)| [a, b].concat()).collect_vec();
         for (stored, bound) in iproduct!(&values, values.iter().filter_map(|it| str::from_utf8(it).ok())) {
             let seen = String::from_utf8_lossy(stored);
             assert!(
-                &stored[..] < bound.as_bytes() || lower_bound(bound).is_none_or(|it| it <= seen),
+                *seen < *bound || lower_bound(bound).is_none_or(|it| it.as_bytes() <= &stored[..]),
                 "{stored:?} {bound}"
             );
+            // Once they are escaped, these sort before the greatest character.
+            let stored = stored.iter().map(|byte| if *byte == 0xFC { 0xF3 } else { *byte }).collect_vec();
             assert!(
-                &stored[..] > bound.as_bytes() || upper_bound(bound).is_none_or(|it| it >= seen),
+                *seen > *bound || upper_bound(bound).is_none_or(|it| it.as_bytes() >= &stored[..]),
                 "{stored:?} {bound}"
             );
         }

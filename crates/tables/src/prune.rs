@@ -157,6 +157,11 @@ impl Pruner {
         Self { schema: Arc::new(Schema::new(&self.schema.fields()[..columns])), ..self.clone() }
     }
 
+    /// The same pruner, for bounds of the stored bytes of text. Unlike a manifest's, they need no widening.
+    pub fn for_footers(&self) -> Self {
+        Self { widens_text: false, ..self.clone() }
+    }
+
     /// Whether bounds can say nothing about any of the filters.
     pub fn is_empty(&self) -> bool {
         self.predicates.is_empty()
@@ -174,7 +179,7 @@ impl Pruner {
         let name = self.schema.fields().get(column).map(|field| field.name());
         let required =
             guarantees.filter(move |found| found.guarantee == Guarantee::In && Some(&found.column.name) == name);
-        let required = required.filter(|found| !found.literals.iter().any(invalid_text::may_be_replaced));
+        let required = required.filter(|found| !found.literals.iter().any(invalid_text::may_be_escaped));
         required.map(|found| found.literals.iter().collect())
     }
 

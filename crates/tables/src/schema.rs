@@ -9,7 +9,6 @@ use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
 
 use crate::convert::Conversion;
-use crate::invalid_text::InvalidText;
 
 /// How to recognise a column, or a field inside one, among the fields of a file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,7 +94,6 @@ pub struct TableColumn {
     /// Present if the scan makes the column's values, and no file stores them.
     pub metadata: Option<MetadataColumn>,
     pub conversion: Conversion,
-    pub invalid_text: InvalidText,
 }
 
 /// A column that says where each row is stored. A file and a position identify a row, as in a position delete.
@@ -162,7 +160,6 @@ impl TableColumn {
             field,
             metadata: None,
             conversion: Conversion::Exact,
-            invalid_text: InvalidText::Replace,
         }
     }
 }

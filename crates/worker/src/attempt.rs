@@ -14,6 +14,7 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use holdfast_exec::{SharedBuilds, TaskEnv, TaskPlan, build_task, spill_to};
+use holdfast_functions::escaped_text::shown;
 use holdfast_net::Listener;
 use holdfast_plan::write::{WriteSpec, WrittenFile};
 use holdfast_protocol::{
@@ -324,9 +325,9 @@ impl Runner {
         let mut writer = PageWriter::new(store, query, launch.id, plan.schema.clone(), limits);
         while let Some(routed) = plan.batches.try_next().await? {
             // Each page has the schema, so those of one batch may be far larger than it is.
-            let rows = routed.batch.num_rows();
+            let (rows, batch) = (routed.batch.num_rows(), shown(routed.batch)?);
             for start in (0..rows).step_by(page_rows) {
-                writer.write(&routed.batch.slice(start, page_rows.min(rows - start))).await.map_err(wrap)?;
+                writer.write(&batch.slice(start, page_rows.min(rows - start))).await.map_err(wrap)?;
                 allowance.pass(writer.written_bytes()).await;
             }
             tokio::task::coop::consume_budget().await;

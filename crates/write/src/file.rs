@@ -64,12 +64,9 @@ impl Files {
         Ok(Self { destination, schema, open, uploading, uploading_bytes, written, next_number: rand::random() })
     }
 
-    /// Of the rows that it takes.
+    /// Of the rows that it takes. They have text as bytes, which need not be UTF-8.
     pub fn schema(&self) -> SchemaRef {
-        match self.destination.spec.has_text_as_bytes {
-            true => Schema::new(Vec::from_iter(self.schema.fields().iter().map(|it| bytes_field(it)))).into(),
-            false => self.schema.clone(),
-        }
+        Schema::new(Vec::from_iter(self.schema.fields().iter().map(|it| bytes_field(it)))).into()
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -15,16 +15,18 @@ mod values;
 
 use std::sync::Arc;
 
-use arrow::array::{Array, RecordBatch, RecordBatchOptions, make_array};
-use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, FieldRef, SchemaRef};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array};
+use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::{Stream, TryStreamExt};
+use holdfast_functions::escaped_text::{may_be_escaped, stored_bytes};
 use holdfast_plan::write::{WriteSpec, WrittenFile};
 use holdfast_protocol::{AttemptId, ErrorCode, QueryError};
 use holdfast_shuffle::StoreAccess;
 use holdfast_tables::error::external;
+use holdfast_tables::leaves::{leaf_types, map_leaf_values};
 use holdfast_tables::only_values::only_values;
 use holdfast_tables::storage::Storage;
 
@@ -103,10 +105,22 @@ fn as_stored(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
             Err(_) => cast(&make_array(only_values(&column.to_data())?)),
             stored => stored,
         };
-        columns.push(stored.map_err(|error| violation(format!("column '{name}' cannot hold a value: {error}")))?);
+        let stored = stored.map_err(|error| violation(format!("column '{name}' cannot hold a value: {error}")))?;
+        columns.push(if may_be_escaped(column) { unescaped(&stored, column.data_type())? } else { stored });
     }
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     Ok(RecordBatch::try_new_with_options(Arc::clone(schema), columns, &options)?)
+}
+
+/// `bytes` were cast from the type `given`. Those that were escaped text there become the bytes that it stands for.
+fn unescaped(bytes: &ArrayRef, given: &DataType) -> Result<ArrayRef> {
+    let given = [Field::new("", given.clone(), true).into()];
+    let mut given = leaf_types(&given).into_iter();
+    let mut unescape = |leaf: &ArrayRef| match given.next().is_some_and(DataType::is_string) {
+        true => cast(&stored_bytes(cast(leaf, &DataType::Utf8View)?.as_string_view()), leaf.data_type()),
+        false => Ok(Arc::clone(leaf)),
+    };
+    Ok(map_leaf_values(bytes, &mut unescape)?)
 }
 
 /// Arrow casts to bytes of a fixed length only from this kind of bytes.

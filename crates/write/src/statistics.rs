@@ -54,7 +54,7 @@ fn column(footer: &ParquetMetaData, leaf: usize, metrics: &BTreeMap<i32, Metrics
     });
     let is_exact = |statistics: &Statistics| statistics.min_is_exact() && statistics.max_is_exact();
     let is_text = descriptor.converted_type() == ConvertedType::UTF8;
-    // An update keeps text that is not UTF-8, and Iceberg's Java library fails at such a bound.
+    // Iceberg's Java library fails at a bound that is not UTF-8.
     let is_legible = |bound: &Value| !is_text || matches!(bound, Value::Bytes(text) if str::from_utf8(text).is_ok());
     let bounds = widest.filter(|range| range.iter().all(is_legible)).and_then(|range| match (mode, range) {
         (Metrics::Truncate(most), [Value::Bytes(low), Value::Bytes(high)]) => {

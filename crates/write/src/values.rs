@@ -3,6 +3,8 @@
 use arrow::array::ArrayRef;
 use bytes::Bytes;
 use datafusion::common::{Result, ScalarValue, internal_err};
+use holdfast_functions::escaped_text::{replaced, stored};
+use holdfast_tables::error::{external, unsupported};
 
 /// `None` for NULL. The array has the layout of its SQL type.
 pub fn single_value(values: &ArrayRef, row: usize) -> Result<Option<Bytes>> {
@@ -18,6 +20,12 @@ pub fn single_value(values: &ArrayRef, row: usize) -> Result<Option<Bytes>> {
         Float32(Some(number)) => number.to_le_bytes().into(),
         Float64(Some(number)) => number.to_le_bytes().into(),
         Decimal128(Some(unscaled), ..) => decimal(unscaled),
+        // A manifest holds only UTF-8. Readers take the column from the partition, and would lose the bytes.
+        Utf8View(Some(text)) if *stored(&text) != *text.as_bytes() => {
+            let (text, remedy) = (replaced(&text), "update the value, or partition by bucket or truncate");
+            let message = format!("the text '{text:.100}' is not UTF-8, and so cannot be a partition; {remedy}");
+            return Err(external(unsupported(message)));
+        }
         Utf8View(Some(text)) => text.into_bytes(),
         BinaryView(Some(bytes)) | FixedSizeBinary(_, Some(bytes)) => bytes,
         other => return internal_err!("a partition cannot have a value of type {}", other.data_type()),

@@ -12,7 +12,6 @@ use holdfast_tables::convert::Conversion;
 use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile, Version};
 use holdfast_tables::footer::Footer;
-use holdfast_tables::invalid_text::InvalidText;
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{TableColumn, field_id, null, widen};
 use holdfast_tables::schema_check::spark_schema;
@@ -92,7 +91,7 @@ impl FolderSnapshot {
 
     /// The row groups that `pruner` cannot rule out. Its schema has the columns at the positions in `read`.
     pub fn splits(&self, read: &[usize], pruner: &Pruner) -> Pruned {
-        let keep = pruner.keep(&self.rows, |column| self.bounds[read[column]].clone());
+        let keep = pruner.for_footers().keep(&self.rows, |column| self.bounds[read[column]].clone());
         let kept: Vec<usize> = (0..keep.len()).filter(|row_group| keep[*row_group]).collect();
         let clustering =
             |column: &usize| Clustering::default().extended(self.bounds[*column].clone(), &self.rows, &kept);
@@ -179,7 +178,6 @@ pub(super) fn columns(
         field,
         metadata: None,
         conversion: Conversion::Exact,
-        invalid_text: InvalidText::Replace,
     };
     Ok((0..).zip(fields).map(column).collect())
 }

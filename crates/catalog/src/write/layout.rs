@@ -118,7 +118,6 @@ impl Layout {
             row_group_bytes: size(ROW_GROUP_BYTES),
             metrics: metrics::of(table),
             target: None,
-            has_text_as_bytes: rows != Rows::New,
             takes_only_parquet_names: false,
             splits_in_partitions: Vec::new(),
         };

@@ -12,6 +12,7 @@ use super::function::{Aggregate, Repeatable, Setup};
 use super::values::lists;
 use crate::Type;
 use crate::error::invalid_value;
+use crate::escaped_text::by_characters;
 
 /// As in Trino.
 const MAX_LISTAGG_BYTES: usize = 1 << 20;
@@ -48,13 +49,15 @@ fn arrays(bags: &[Bag], setup: &Setup) -> Result<ArrayRef> {
 /// whether to say how many values were left out.
 fn joined(bags: &[Bag], setup: &Setup, max_bytes: usize) -> Result<ArrayRef> {
     let rows = Unpacked::of(bags, setup)?;
-    let (mut all, mut text) = (StringViewBuilder::with_capacity(bags.len()), String::new());
-    for span in rows.spans() {
-        text.clear();
-        let has_any = join(&rows.columns, span, max_bytes, &mut text)?;
-        all.append_option(has_any.then_some(&text));
-    }
-    Ok(Arc::new(all.finish()))
+    by_characters(rows.columns.to_vec(), |columns| {
+        let (mut all, mut text) = (StringViewBuilder::with_capacity(bags.len()), String::new());
+        for span in rows.spans() {
+            text.clear();
+            let has_any = join(&columns, span, max_bytes, &mut text)?;
+            all.append_option(has_any.then_some(&text));
+        }
+        Ok(Arc::new(all.finish()))
+    })
 }
 
 fn join(columns: &[ArrayRef], span: Range<usize>, max_bytes: usize, text: &mut String) -> Result<bool> {

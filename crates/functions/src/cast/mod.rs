@@ -23,13 +23,15 @@ use crate::kernel::BoundKernel;
 use crate::types::{can_coerce, promote};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
-const CAST: Kernel =
-    Kernel::new("$cast", |call| cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()))
-        .fails(on_conversion)
-        .ascending();
-const TRY_CAST: Kernel =
-    Kernel::new("$try_cast", |call| try_cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()))
-        .fails(|call| never_if_flat(call).or(call.beyond_nanoseconds(&call.binding.returns)));
+const CAST: Kernel = Kernel::of_characters("$cast", |call| {
+    cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context())
+})
+.fails(on_conversion)
+.ascending();
+const TRY_CAST: Kernel = Kernel::of_characters("$try_cast", |call| {
+    try_cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context())
+})
+.fails(|call| never_if_flat(call).or(call.beyond_nanoseconds(&call.binding.returns)));
 const IMPORT: Kernel = Kernel::new("$import", in_canonical_layout).fails(never).taking_any_layout();
 
 pub(crate) fn register(registry: &mut Registry) {
@@ -120,17 +122,12 @@ pub fn coerce(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
 /// A table's column, in the one layout that its SQL type has.
 pub fn import(column: Expr, data_type: &DataType) -> Result<Typed> {
     let ty = Type::from_arrow(data_type).ok_or_else(|| not_supported(format!("a column of type {data_type}")))?;
-    Ok(in_layout_of(ty, column, data_type))
-}
-
-/// Gives values of `data_type` the layout of `ty` by Arrow's cast, which unlike SQL's also turns text into its bytes.
-pub fn in_layout_of(ty: Type, column: Expr, data_type: &DataType) -> Typed {
     let canonical = ty.to_arrow();
-    match data_type {
+    Ok(match data_type {
         _ if *data_type == canonical => Typed::new(column, ty),
         _ if ty.is_nested() => IMPORT.call(vec![Typed::new(column, ty.clone())], ty, &Context::default()),
         _ => Typed::new(datafusion::logical_expr::cast(column, canonical), ty),
-    }
+    })
 }
 
 /// The nested column whose layout an expression of [`import`] changes.

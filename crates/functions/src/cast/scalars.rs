@@ -3,7 +3,6 @@
 //! Each gives NULL for a value that it cannot convert. `CAST` then fails if there is a NULL that was not there before.
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, Result, internal_err};
 use holdfast_protocol::ErrorCode;
 
@@ -135,7 +134,7 @@ impl<'a> Rows<'a> {
             Type::Varchar(None) => Ok(std::sync::Arc::clone(self.values)),
             Type::Varchar(Some(length)) => self.map(|text| Some(truncated(text, length))),
             Type::Char(length) => self.map(|text| Some(padded(text, length))),
-            Type::Varbinary => Ok(arrow::compute::cast(self.values, &DataType::BinaryView)?),
+            Type::Varbinary => Ok(crate::text::encoding::as_bytes(self.values)),
             _ => self.as_exact(|text| parse_integer(text).map(i128::from)),
         }
     }

@@ -22,8 +22,9 @@ use crate::nested::{checked_map, fields_of, row_array};
 use crate::{Context, Kernel, RowField, Type};
 
 /// Casts a text that has yet to be checked for being JSON.
-pub(super) const CAST_TEXT: Kernel =
-    Kernel::new("$cast_json_text", |call| cast(&call.array(0)?, &Type::Json, call.returns(), &call.context()));
+pub(super) const CAST_TEXT: Kernel = Kernel::of_characters("$cast_json_text", |call| {
+    cast(&call.array(0)?, &Type::Json, call.returns(), &call.context())
+});
 
 /// The kernel and argument that replace a `CAST` of `value`, if that is `json_parse` of a text and `to` is nested:
 ///

@@ -12,8 +12,8 @@ use crate::error::{invalid_query, invalid_value, quoted};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
 /// The first argument says whether NULLs are left out.
-const ARRAY: Kernel = Kernel::new("$json_array", write_array).called_on_null();
-const OBJECT: Kernel = Kernel::new("$json_object", write_object).called_on_null();
+const ARRAY: Kernel = Kernel::of_characters("$json_array", write_array).called_on_null();
+const OBJECT: Kernel = Kernel::of_characters("$json_object", write_object).called_on_null();
 
 pub(super) fn register(registry: &mut Registry) {
     registry.kernels(&[ARRAY, OBJECT]);

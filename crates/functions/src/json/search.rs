@@ -20,10 +20,10 @@ use crate::nested::lists::{Shape, element_type};
 use crate::nested::row_array;
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed, datetime};
 
-const EXISTS: Kernel = Kernel::new("$json_exists", run_exists).called_on_null();
-const VALUE: Kernel = Kernel::new("$json_value", run_value).called_on_null();
-const QUERY: Kernel = Kernel::new("$json_query", run_query).called_on_null();
-const ITEMS: Kernel = Kernel::new("$json_items", run_items).called_on_null();
+const EXISTS: Kernel = Kernel::of_characters("$json_exists", run_exists).called_on_null();
+const VALUE: Kernel = Kernel::of_characters("$json_value", run_value).called_on_null();
+const QUERY: Kernel = Kernel::of_characters("$json_query", run_query).called_on_null();
+const ITEMS: Kernel = Kernel::of_characters("$json_items", run_items).called_on_null();
 
 // The positions of their arguments.
 const CLAUSES: usize = 0;

@@ -13,7 +13,7 @@ use crate::nested::{field, row_array};
 use crate::{Context, Invocation, Kernel, Type, Typed};
 
 /// It takes the document, and then a function's name and a path for each field of the row that it gives.
-pub(super) const KERNEL: Kernel = Kernel::new("$json_paths", run).called_on_null();
+pub(super) const KERNEL: Kernel = Kernel::of_characters("$json_paths", run).called_on_null();
 
 /// A set of paths is the bits of one word.
 pub const MOST_PATHS: usize = u64::BITS as usize;

@@ -8,6 +8,7 @@ use super::scalars;
 use super::value::Value;
 use crate::cast::{can_cast, cast};
 use crate::error::{invalid_query, not_supported};
+use crate::escaped_text::{replaced, stored};
 use crate::kernel::Column;
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
@@ -112,9 +113,9 @@ fn decode(call: &Invocation) -> Result<ArrayRef> {
 fn encode(call: &Invocation) -> Result<ArrayRef> {
     call.map2(|text: &str, unit_bytes: i64| {
         Ok(match unit_bytes {
-            1 => text.as_bytes().to_vec(),
-            2 => text.encode_utf16().flat_map(u16::to_le_bytes).collect(),
-            _ => text.chars().map(u32::from).flat_map(u32::to_le_bytes).collect(),
+            1 => stored(text).into_owned(),
+            2 => replaced(text).encode_utf16().flat_map(u16::to_le_bytes).collect(),
+            _ => replaced(text).chars().map(u32::from).flat_map(u32::to_le_bytes).collect(),
         })
     })
 }

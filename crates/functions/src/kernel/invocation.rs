@@ -11,7 +11,8 @@ use datafusion::logical_expr::ColumnarValue;
 use itertools::Itertools;
 
 use super::output::collect_present;
-use super::{Binding, Column, Input, Output};
+use super::{Binding, Column, Input, Output, Run};
+use crate::escaped_text::by_characters;
 use crate::lambda::Callable;
 use crate::{Context, Type, Zone};
 
@@ -88,6 +89,12 @@ impl<'a> Invocation<'a> {
             ColumnarValue::Scalar(value) => value.to_array().map(|array| (array, true)),
         });
         Ok(Self { args: args.try_collect()?, rows, binding, prepared })
+    }
+
+    /// Runs a kernel that looks at the characters of its texts.
+    pub(super) fn by_characters(self, run: Run) -> Result<ArrayRef> {
+        let (arrays, are_constant): (_, Vec<bool>) = self.args.into_iter().unzip();
+        by_characters(arrays, |arrays| run(&Self { args: arrays.into_iter().zip(are_constant).collect(), ..self }))
     }
 
     pub fn rows(&self) -> usize {

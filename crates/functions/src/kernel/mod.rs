@@ -53,6 +53,8 @@ pub struct Kernel {
     is_expansive: bool,
     is_ascending: bool,
     takes_any_layout: bool,
+    /// Whether it looks at the characters of its texts, as opposed to only comparing and moving them.
+    pub(crate) reads_characters: bool,
 }
 
 /// What a kernel knows of one call before it sees any row.
@@ -117,7 +119,13 @@ impl Kernel {
             is_expansive: false,
             is_ascending: false,
             takes_any_layout: false,
+            reads_characters: false,
         }
+    }
+
+    /// One that looks at the characters of its texts. See [`escaped_text`](crate::escaped_text).
+    pub const fn of_characters(name: &'static str, run: Run) -> Self {
+        Self { reads_characters: true, ..Self::new(name, run) }
     }
 
     /// Declares when it can fail. Security rests on that: see [`crate::failure`].
@@ -220,6 +228,11 @@ impl BoundKernel {
         self.kernel.is_volatile || self.binding.closures.iter().any(Closure::is_volatile)
     }
 
+    /// A call that gives bytes wants the stored ones.
+    fn reads_characters(&self) -> bool {
+        self.kernel.reads_characters && !self.binding.returns.contains(&|ty| *ty == Type::Varbinary)
+    }
+
     fn identity(&self) -> (&str, Option<u16>, &Binding) {
         (self.kernel.name, self.kernel.overload, &self.binding)
     }
@@ -302,7 +315,10 @@ impl ScalarUDFImpl for BoundKernel {
         }
         let is_constant = !self.is_volatile() && call.args.iter().all(is_scalar);
         let rows = if is_constant { 1 } else { call.number_rows };
-        let run = |args, rows| (self.kernel.run)(&Invocation::new(args, rows, &self.binding, &self.prepared)?);
+        let run = |args, rows| {
+            let call = Invocation::new(args, rows, &self.binding, &self.prepared)?;
+            if self.reads_characters() { call.by_characters(self.kernel.run) } else { (self.kernel.run)(&call) }
+        };
         let result = if self.is_volatile() { run(call.args, rows) } else { self.per_value.run(call.args, rows, run) };
         let result = result.map_err(|failure| self.binding.explain(failure))?;
         if result.len() != rows || *result.data_type() != self.data_type {

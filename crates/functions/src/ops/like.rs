@@ -1,7 +1,7 @@
 //! `LIKE`. SQL's has no escape character unless it names one, while Arrow's always has the backslash.
 //!
 //! Arrow's cannot be stopped, and a batch may repeat one huge text in every row. So it gets a whole batch only for a pattern
-//! that looks at one end of a text, and a few rows at a time for one that takes a fixed time for each byte.
+//! that is a prefix, and a few rows at a time for one that takes a fixed time for each byte.
 //! Those that only look for parts of a text go to [`Parts`], which is quicker.
 
 use std::borrow::Cow;
@@ -19,13 +19,14 @@ use super::like_search::Parts;
 use super::logic::boolean;
 use crate::cast::cast;
 use crate::error::{invalid_query, invalid_value};
+use crate::escaped_text::is_safe_prefix;
 use crate::failure::rules::{Failures, never};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
-const PATTERN: Kernel = Kernel::new("$like_pattern", with_backslashes)
+const PATTERN: Kernel = Kernel::of_characters("$like_pattern", with_backslashes)
     .fails(|call| if call.binding.args.len() == 1 { Failures::NEVER } else { Failures::CAUGHT });
-const LIKE: Kernel = Kernel::new("$like", match_case).fails(never);
-const ILIKE: Kernel = Kernel::new("$ilike", |call| match_any(call, true)).fails(never);
+const LIKE: Kernel = Kernel::of_characters("$like", match_case).fails(never);
+const ILIKE: Kernel = Kernel::of_characters("$ilike", |call| match_any(call, true)).fails(never);
 
 /// Of text, between two looks for a cancel.
 const UNCHECKED_BYTES: usize = 64 << 20;
@@ -53,7 +54,7 @@ pub fn like(
     let by_arrow =
         |pattern| Expr::Like(Like::new(false, Box::new(value.expr.clone()), Box::new(pattern), None, ignore_case));
     let literal = pattern.expr.as_literal().map(|pattern| pattern.try_as_str().flatten());
-    if literal.is_some_and(|pattern| pattern.is_none_or(|it| is_plain(it) && looks_at_one_end(it, ignore_case))) {
+    if literal.is_some_and(|pattern| pattern.is_none_or(|it| is_plain(it) && is_prefix(it))) {
         return Ok(boolean(by_arrow(pattern.expr)));
     }
     // Files are pruned by a column's prefix.
@@ -64,9 +65,10 @@ pub fn like(
     Ok(boolean(begins_so.into_iter().fold(whole.expr, |whole, begins_so| begins_so.and(whole))))
 }
 
-fn looks_at_one_end(pattern: &str, ignore_case: bool) -> bool {
-    let is_suffix = pattern.strip_prefix('%').is_some_and(|rest| !rest.contains(['%', '_', '\\']));
-    !pattern.trim_end_matches('%').contains('%') || is_suffix && !ignore_case
+/// Whether the pattern has no wildcard but at its end. Arrow would match any other against the escaped form of a text.
+fn is_prefix(pattern: &str) -> bool {
+    let wildcards = pattern.replace(r"\\", "").replace(r"\%", "").replace(r"\_", "");
+    is_safe_prefix(pattern) && !wildcards.trim_end_matches('%').contains(['%', '_'])
 }
 
 /// Whether the expression is a `LIKE` or an `ILIKE` that one of our kernels matches.

@@ -19,16 +19,16 @@ const MAX_PADDED_LENGTH: u32 = 256;
 const MAX_WHOLE_DIGITS: u8 = 19;
 
 const UNPADDED: Kernel =
-    Kernel::new("$unpadded", |call| call.map1(|text: &str| Ok(text.trim_end_matches(' ')))).fails(never);
+    Kernel::of_characters("$unpadded", |call| call.map1(|text: &str| Ok(text.trim_end_matches(' ')))).fails(never);
 /// The text, trimmed, unless it has more than so many digits after the point. That is a limit of ours, which `try` does not catch.
-const UNROUNDED: Kernel = Kernel::new("$unrounded", |call| {
+const UNROUNDED: Kernel = Kernel::of_characters("$unrounded", |call| {
     call.map2(|text: &str, most: i64| match places(text) <= most {
         true => Ok(text.trim()),
         false => Err(not_supported(format_args!("comparing the text {} without a cast to round it", quoted(text)))),
     })
 });
 /// For a text that is compared with decimals, which have one digit less at each end than the result.
-const STAND_IN: Kernel = Kernel::new("$stand_in", |call| {
+const STAND_IN: Kernel = Kernel::of_characters("$stand_in", |call| {
     let Type::Decimal { precision, scale } = *call.returns() else { return internal_err!("a stand-in is a decimal") };
     call.map1(|text: &str| {
         parse_stand_in(text, precision - 2, scale - 1)

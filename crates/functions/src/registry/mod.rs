@@ -177,6 +177,9 @@ impl Definition<'_> {
     pub fn kernel(self, signature: &str, run: Run) -> Self {
         let mut kernel = Kernel::new(self.function.name, run);
         kernel.fails = self.fails;
+        // One that takes any type, as `greatest` does, cannot look into it.
+        let parameters = signature.split("->").next().unwrap_or_default();
+        kernel.reads_characters = ["char", "json"].iter().any(|text| parameters.contains(text));
         kernel.overload = u16::try_from(self.function.overloads.len()).ok();
         self.overload(signature, Body::Kernel(kernel))
     }
@@ -205,6 +208,15 @@ impl Definition<'_> {
         self.change_latest(|overload| {
             if let Body::Kernel(kernel) = &mut overload.body {
                 *kernel = kernel.expansive();
+            }
+        })
+    }
+
+    /// The latest kernel takes the [stored bytes](crate::escaped_text::stored) of its texts.
+    pub fn of_bytes(self) -> Self {
+        self.change_latest(|overload| {
+            if let Body::Kernel(kernel) = &mut overload.body {
+                kernel.reads_characters = false;
             }
         })
     }

@@ -9,6 +9,7 @@ use datafusion::common::Result;
 use super::require;
 use super::transform::character;
 use crate::error::{invalid_value, quoted};
+use crate::escaped_text::stored_bytes;
 use crate::failure::rules::{never, rarely};
 use crate::kernel::Run;
 use crate::{Invocation, Registry, Type};
@@ -60,7 +61,7 @@ pub fn register(registry: &mut Registry) {
 }
 
 pub fn as_bytes(texts: &ArrayRef) -> ArrayRef {
-    Arc::new(texts.as_string_view().clone().to_binary_view())
+    Arc::new(stored_bytes(texts.as_string_view()))
 }
 
 fn encode(call: &Invocation, encoding: &Encoding) -> Result<ArrayRef> {

@@ -11,6 +11,7 @@ use super::slice::{after, first};
 use super::{case, char_count, compose, hash, require, search, size};
 use crate::cast::cast;
 use crate::error::{invalid_value, quoted};
+use crate::escaped_text::stored;
 use crate::failure::rules::never;
 use crate::kernel::{Run, check_size};
 use crate::{Call, Registry, Type, Typed};
@@ -22,6 +23,23 @@ pub fn register(registry: &mut Registry) {
     for (name, description, signature, run) in &OTHERS {
         registry.scalar(name, description).extension().kernel(signature, *run);
     }
+    let of_bytes: [(&str, &str, &str, Run); 3] = [
+        ("octet_length", "The bytes in a string.", "varchar -> bigint", |call| {
+            call.map1(|text: &str| Ok(stored(text).len() as i64))
+        }),
+        ("bit_length", "The bits in a string.", "varchar -> bigint", |call| {
+            call.map1(|text: &str| Ok(stored(text).len() as i64 * 8))
+        }),
+        ("md5", "", "varchar -> varchar", |call| {
+            call.map1(|text: &str| Ok(HEXLOWER.encode(&hash::md5(&stored(text)))))
+        }),
+    ];
+    for (name, description, signature, run) in of_bytes {
+        registry.scalar(name, description).extension().fails(never).kernel(signature, run).of_bytes();
+    }
+    (registry.scalar("encode", "").extension())
+        .kernel("varchar, varchar -> varchar", |call| call.map2(|text: &str, name| encode(&stored(text), name)))
+        .of_bytes();
     for (name, same) in [("char_length", "length"), ("character_length", "length"), ("btrim", "trim")] {
         let mut function =
             registry.scalar(name, if same == "trim" { "The same as trim." } else { "The same as length." });
@@ -55,7 +73,7 @@ pub fn register(registry: &mut Registry) {
 
 type Definition = (&'static str, &'static str, &'static str, Run);
 
-const INFALLIBLE: [Definition; 12] = [
+const INFALLIBLE: [Definition; 9] = [
     (
         "left",
         "The first characters, or all but the last if the count is negative.",
@@ -82,23 +100,16 @@ const INFALLIBLE: [Definition; 12] = [
     }),
     ("contains", "", "varchar, varchar -> boolean", |call| call.map2(|text: &str, part: &str| Ok(text.contains(part)))),
     ("instr", "The same as strpos.", "varchar, varchar -> bigint", search::strpos),
-    ("octet_length", "The bytes in a string.", "varchar -> bigint", |call| {
-        call.map1(|text: &str| Ok(text.len() as i64))
-    }),
     ("octet_length", "", "varbinary -> bigint", |call| call.map1(|bytes: &[u8]| Ok(bytes.len() as i64))),
-    ("bit_length", "The bits in a string.", "varchar -> bigint", |call| {
-        call.map1(|text: &str| Ok(text.len() as i64 * 8))
-    }),
     ("find_in_set", "The place of a string in a list with commas, or 0.", "varchar, varchar -> bigint", |call| {
         call.map2(|text: &str, list: &str| {
             Ok(list.split(',').position(|item| item == text).map_or(0, |at| at as i64 + 1))
         })
     }),
-    ("md5", "", "varchar -> varchar", |call| call.map1(|text: &str| Ok(HEXLOWER.encode(&hash::md5(text.as_bytes()))))),
     ("to_hex", "", "bigint -> varchar", |call| call.map1(|number: i64| Ok(format!("{number:x}")))),
 ];
 
-const OTHERS: [Definition; 14] = [
+const OTHERS: [Definition; 13] = [
     (
         "overlay",
         "Puts a string in the place of some characters.",
@@ -148,9 +159,8 @@ const OTHERS: [Definition; 14] = [
     ("digest", "The hash of a given name, such as 'sha256'.", "varbinary, varchar -> varbinary", |call| {
         call.map2(digest)
     }),
-    ("digest", "", "varchar, varchar -> varbinary", |call| call.map2(|text: &str, name| digest(text.as_bytes(), name))),
+    ("digest", "", "varchar, varchar -> varbinary", |call| call.map2(|text: &str, name| digest(&stored(text), name))),
     ("encode", "Bytes in 'hex' or 'base64'.", "varbinary, varchar -> varchar", |call| call.map2(encode)),
-    ("encode", "", "varchar, varchar -> varchar", |call| call.map2(|text: &str, name| encode(text.as_bytes(), name))),
     ("decode", "Reads bytes in 'hex' or 'base64'.", "varchar, varchar -> varbinary", |call| {
         call.map2(|text: &str, name| base(name)?.decode(text.as_bytes()))
     }),

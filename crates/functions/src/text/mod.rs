@@ -6,7 +6,7 @@ mod binary;
 mod case;
 mod color;
 mod compose;
-mod encoding;
+pub(crate) mod encoding;
 mod extension;
 mod format;
 mod hash;

@@ -4,11 +4,29 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringViewArray};
 use datafusion::common::Result;
+use datafusion::logical_expr::Expr;
 use memchr::memmem::{self, Finder};
 
 use super::{char_count, require};
+use crate::escaped_text::is_safe_prefix;
 use crate::failure::rules::never;
-use crate::{Invocation, Registry};
+use crate::{Call, Invocation, Kernel, Registry, Type};
+
+const STARTS_WITH: Kernel =
+    Kernel::of_characters("$starts_with", |call| call.map2(|text: &str, prefix: &str| Ok(text.starts_with(prefix))))
+        .fails(never);
+
+/// DataFusion makes a `LIKE` of a constant prefix, by which files can be pruned.
+fn starts_with(call: Call) -> Result<Expr> {
+    let exact = STARTS_WITH.call(call.args.clone(), Type::Boolean, call.context).expr;
+    let is_safe = call.args[1].as_literal().map(|prefix| prefix.try_as_str().flatten().is_none_or(is_safe_prefix));
+    let prunable = datafusion::functions::string::starts_with().call(call.exprs());
+    Ok(match is_safe {
+        Some(true) => prunable,
+        Some(false) => prunable.and(exact),
+        None => exact,
+    })
+}
 
 pub fn register(registry: &mut Registry) {
     (registry.scalar("length", "The characters of a string, or the bytes of a varbinary.").fails(never))
@@ -24,13 +42,9 @@ pub fn register(registry: &mut Registry) {
         .scalar("index", "The same as strpos, as Teradata calls it.")
         .fails(never)
         .kernel("varchar, varchar -> bigint", strpos);
-    (registry.scalar("starts_with", "Whether a string starts with another.")).lower(
-        "varchar(x), varchar(y) -> boolean",
-        |call| {
-            // DataFusion makes it a LIKE, by which files can be pruned.
-            Ok(datafusion::functions::string::starts_with().call(call.exprs()))
-        },
-    );
+    registry.kernels(&[STARTS_WITH]);
+    (registry.scalar("starts_with", "Whether a string starts with another."))
+        .lower("varchar(x), varchar(y) -> boolean", starts_with);
     (registry
         .scalar("levenshtein_distance", "The fewest insertions, deletions and changes from one string to another."))
     .kernel("varchar(x), varchar(y) -> bigint", |call| call.map2(levenshtein));

@@ -8,10 +8,11 @@ use std::net::Ipv6Addr;
 
 use arrow::array::ArrayRef;
 use datafusion::common::Result;
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 
 use super::{declared_length, varchar_of};
 use crate::error::{invalid_value, quoted};
+use crate::escaped_text::stored;
 use crate::failure::rules::never;
 use crate::kernel::Run;
 use crate::{Invocation, Registry};
@@ -42,8 +43,9 @@ pub fn register(registry: &mut Registry) {
         .kernel("varchar(x), varchar -> varchar(x)", |call| call.map2(parameter));
     (registry.scalar("url_encode", "Escapes a value for a URL's parameter."))
         .kernel("varchar(x) -> varchar(y)", |call| {
-            call.map1(|text| Ok(utf8_percent_encode(text, ENCODED).to_string().replace(' ', "+")))
+            call.map1(|text| Ok(percent_encode(&stored(text), ENCODED).to_string().replace(' ', "+")))
         })
+        .of_bytes()
         .returns(|args, _| Ok(varchar_of(declared_length(&args[0]) * 12)));
     registry.scalar("url_decode", "Undoes url_encode.").kernel("varchar(x) -> varchar(x)", |call| call.map1(decode));
 }

@@ -110,23 +110,19 @@ pub struct Filters {
 }
 
 impl Filters {
-    /// `may_fail` has a flag for each of `exact`, of which the last `added` are not the scan's own.
+    /// `may_fail` has a flag for each of `exact`.
     /// `read` has the columns that the expressions refer to.
     pub fn new(
         exact: &[Arc<dyn PhysicalExpr>],
         may_fail: &[bool],
-        added: usize,
         hints: &[Arc<dyn PhysicalExpr>],
         read: &Schema,
     ) -> Self {
-        let filter = |(at, (expr, &may_fail))| Filter {
-            predicate: Predicate::new(expr, at + added < exact.len(), read),
-            may_fail,
-            cost: Mutex::default(),
-        };
-        let hint = |expr| Hint { predicate: Predicate::new(expr, false, read), resting: AtomicU32::new(0) };
+        let filter =
+            |(expr, &may_fail)| Filter { predicate: Predicate::new(expr, read), may_fail, cost: Mutex::default() };
+        let hint = |expr| Hint { predicate: Predicate::new(expr, read), resting: AtomicU32::new(0) };
         Self {
-            exact: exact.iter().zip_eq(may_fail).enumerate().map(filter).collect(),
+            exact: exact.iter().zip_eq(may_fail).map(filter).collect(),
             hints: hints.iter().map(hint).collect(),
             keeps_written_order: AtomicBool::new(false),
         }

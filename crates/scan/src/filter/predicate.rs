@@ -29,12 +29,10 @@ pub struct Predicate {
     columns: Vec<usize>,
     /// The scan's, with the columns that the filter does not use turned into NULLs, which cost nothing to make.
     schema: SchemaRef,
-    /// Whether it is in the scan's spec, and not from an operator above.
-    is_own: bool,
 }
 
 impl Predicate {
-    pub fn new(expr: &Arc<dyn PhysicalExpr>, is_own: bool, read: &Schema) -> Self {
+    pub fn new(expr: &Arc<dyn PhysicalExpr>, read: &Schema) -> Self {
         let mut columns: Vec<usize> = collect_columns(expr).iter().map(|column| column.index()).collect();
         columns.sort_unstable();
         columns.dedup();
@@ -46,7 +44,7 @@ impl Predicate {
             )
         };
         let schema = Arc::new(Schema::new(read.fields().iter().enumerate().map(field).collect::<Vec<_>>()));
-        Self { expr: expr.clone(), columns, schema, is_own }
+        Self { expr: expr.clone(), columns, schema }
     }
 
     pub fn columns(&self) -> &[usize] {
@@ -77,10 +75,8 @@ impl Predicate {
         let Some(domain) = block.domain(rows / ROWS_PER_VALUE) else { return Ok(false) };
         // A value that makes the filter fail may be in no row, or only in rows that another filter drops first.
         let values = domain.len();
-        let wanted = reader
-            .conform(column, self.is_own, || Ok(domain))
-            .ok()
-            .and_then(|domain| self.passes(vec![domain], values).ok());
+        let wanted =
+            reader.conform(column, || Ok(domain)).ok().and_then(|domain| self.passes(vec![domain], values).ok());
         Ok(wanted.map(|wanted| remaining.keep_wanted(&block, &wanted)).is_some())
     }
 
@@ -90,7 +86,7 @@ impl Predicate {
             matches!(it.op(), Lt | LtEq | Gt | GtEq) && it.left().is::<Column>() && it.right().is::<Literal>()
         });
         let extremes = is_bound.then(|| block.extremes()).flatten();
-        let extremes = extremes.and_then(|extremes| reader.conform(column, self.is_own, || Ok(extremes)).ok());
+        let extremes = extremes.and_then(|extremes| reader.conform(column, || Ok(extremes)).ok());
         extremes.and_then(|it| self.passes(vec![it], 2).ok()).is_some_and(|passed| passed.count_set_bits() == 2)
     }
 
@@ -102,7 +98,7 @@ impl Predicate {
             let rows = selection.window(start, WINDOW_ROWS);
             let values = |column: &usize| {
                 let block = reader.block(*column, &selection.rows())?;
-                reader.conform(*column, self.is_own, || block.take(&rows))
+                reader.conform(*column, || block.take(&rows))
             };
             let values = self.columns.iter().map(values).collect::<Result<_, _>>().map_err(external)?;
             let passed = self.passes(values, rows.len())?;

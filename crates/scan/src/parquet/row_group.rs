@@ -12,7 +12,6 @@ use futures::future::try_join_all;
 use holdfast_tables::error::{Result, corrupt, decoding, unreadable};
 use holdfast_tables::file::DataFile;
 use holdfast_tables::footer::{ColumnOrigin, Footer, RowGroup, WholeFile};
-use holdfast_tables::invalid_text::InvalidText;
 use holdfast_tables::page_index::PageIndex;
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
@@ -300,30 +299,15 @@ impl RowGroupReader {
         Ok(self.blocks[column].insert(block).clone())
     }
 
-    /// Makes values from the current block of the column into values of the table's type, for a filter.
-    /// See [`InvalidText::in_filter`] for `is_own`.
-    pub fn conform(
-        &self,
-        column: usize,
-        is_own: bool,
-        take: impl FnOnce() -> Result<ArrayRef, ArrowError>,
-    ) -> Result<ArrayRef> {
-        self.conform_with(column, self.file.columns[column].invalid_text.in_filter(is_own), take)
-    }
-
-    fn conform_with(
-        &self,
-        column: usize,
-        invalid: InvalidText,
-        take: impl FnOnce() -> Result<ArrayRef, ArrowError>,
-    ) -> Result<ArrayRef> {
+    /// Makes values from the current block of the column into values of the table's type.
+    pub fn conform(&self, column: usize, take: impl FnOnce() -> Result<ArrayRef, ArrowError>) -> Result<ArrayRef> {
         let (footer, file) = (&self.file.footer, &self.file.footer.file);
         let mut values = decoding(file, take)?;
         if let (Some(Block::Unconverted(_)), Some(field)) = (self.blocks[column].as_deref(), self.file.field(column)) {
             values = footer.as_meant(field, &values)?;
         }
         let column = &self.file.columns[column];
-        let convert = || conform(&values, column.field.data_type(), &column.identity, column.conversion, invalid);
+        let convert = || conform(&values, column.field.data_type(), &column.identity, column.conversion);
         let conformed = decoding(file, || Ok::<_, ArrowError>(convert()))?;
         conformed.map_err(|error| match error {
             ArrowError::SchemaError(_) => corrupt(file, error),
@@ -335,7 +319,7 @@ impl RowGroupReader {
     pub fn batch(&mut self, columns: &[usize], schema: &SchemaRef, rows: &Rows) -> Result<RecordBatch> {
         let array = |column: &usize| {
             let block = self.block(*column, rows)?;
-            self.conform_with(*column, self.file.columns[*column].invalid_text, || block.take_owned(rows))
+            self.conform(*column, || block.take_owned(rows))
         };
         let arrays = columns.iter().map(array).collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));

@@ -126,7 +126,9 @@ impl Indexes {
             let wanted = &file.columns[*column];
             let bounds = index.bounds(&file.footer)?.convert(wanted.field.data_type(), wanted.conversion)?;
             let mut kept = BooleanBufferBuilder::new(rows);
-            for (page, keep) in index.pages.iter().zip(pruner.keep_by_column(&index.row_counts(), *column, &bounds)) {
+            for (page, keep) in
+                index.pages.iter().zip(pruner.for_footers().keep_by_column(&index.row_counts(), *column, &bounds))
+            {
                 kept.append_n(page.rows.len(), keep);
             }
             Some(kept.finish())

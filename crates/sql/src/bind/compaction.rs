@@ -5,7 +5,7 @@
 //!   scan      the chosen files, without their deleted rows
 //! ```
 //!
-//! No value passes through a type of SQL's, and text stays bytes, so nothing can be rounded or replaced.
+//! No value passes through a type of SQL's, so nothing can be rounded.
 
 use datafusion::common::{Column, TableReference};
 use datafusion::datasource::provider_as_source;
@@ -26,11 +26,10 @@ pub fn bind_compaction(
     let scan = LogicalPlanBuilder::scan(name, provider_as_source(source.table.clone()), None)?.build()?;
     let stored = |position: usize| Expr::Column(Column::from(scan.schema().qualified_field(position)));
     let value = |position: usize| cast::import(stored(position), scan.schema().field(position).data_type());
-    let as_bytes = |column: usize| source.bytes[column].unwrap_or(column);
 
     let mut values = Vec::new();
     for (position, column) in layout.columns.iter().enumerate() {
-        values.push((column.name.as_str(), Typed::new(stored(as_bytes(position)), value(as_bytes(position))?.ty)));
+        values.push((column.name.as_str(), Typed::new(stored(position), value(position)?.ty)));
     }
     if let Some(lineage) = &source.lineage {
         let inherited_id = Typed::new(stored(lineage.first_row_id) + stored(lineage.position), Type::Bigint);
@@ -39,8 +38,7 @@ pub fn bind_compaction(
         values.push(("last_update", ops::coalesce(numbers, context)?));
     }
     for (column, transform) in &layout.partitioning {
-        let is_text = source.bytes[*column].is_some();
-        values.push(("partition", binder.partition_of(value(as_bytes(*column))?, is_text, *transform)?));
+        values.push(("partition", transform.apply(value(*column)?, context)?));
     }
     let rows = binder.define(scan.clone(), Vec::new(), values)?;
     binder.into_bound(rows)

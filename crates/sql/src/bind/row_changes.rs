@@ -16,8 +16,7 @@ use datafusion::common::TableReference;
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, lit};
 use holdfast_catalog::{Layout, Plan, RowSource};
 use holdfast_functions::ops::{self, literal};
-use holdfast_functions::partition::{Transform, identity_of_stored_text};
-use holdfast_functions::{Context, Type, Typed, call, cast};
+use holdfast_functions::{Context, Type, Typed};
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
 
@@ -72,14 +71,6 @@ impl Statement<'_> {
 
     fn old(&self, column: usize) -> Typed {
         self.old.fields[column].value()
-    }
-
-    /// The column's stored bytes, if it has text and some clause leaves it as it is. As text, the bytes that are not
-    /// UTF-8 would be replaced.
-    fn kept_bytes(&self, column: usize) -> Option<Typed> {
-        let sets = |clause: &Clause| clause.columns.iter().any(|it| it.name == self.layout.columns[column].name);
-        let is_kept = self.changes.clauses.iter().any(|clause| clause.action == RowAction::Update && !sets(clause));
-        self.old.source.bytes[column].filter(|_| is_kept).map(|bytes| self.old(bytes))
     }
 }
 
@@ -150,22 +141,11 @@ impl Binder<'_> {
 
         let mut partition = Vec::new();
         for (column, transform) in &layout.partitioning {
-            let is_text = statement.kept_bytes(*column).is_some();
-            partition.push(("partition", self.partition_of(fields[*column].value(), is_text, *transform)?));
+            partition.push(("partition", transform.apply(fields[*column].value(), self.context)?));
         }
         let partitioned = self.define(plan, fields.clone(), partition)?;
         fields.splice(stored..stored, partitioned.fields);
         Ok(Relation { plan: partitioned.plan, fields })
-    }
-
-    /// The partition of a value, which may be text as its stored bytes. A bucket is of those bytes, and any other is text.
-    pub(super) fn partition_of(&self, mut value: Typed, is_text_as_bytes: bool, transform: Transform) -> Result<Typed> {
-        match transform {
-            Transform::Identity if is_text_as_bytes => value = identity_of_stored_text(value, self.context),
-            Transform::Truncate(_) if is_text_as_bytes => value = call("from_utf8", vec![value], self.context)?,
-            _ => {}
-        }
-        Ok(transform.apply(value, self.context)?)
     }
 
     /// Keeps the rows for which some clause holds, and returns the number of the first.
@@ -210,15 +190,10 @@ impl Binder<'_> {
         }
         let (is_update, span) = (clause.action == RowAction::Update, statement.expr(clause.values[0]).span);
         for (position, given) in sources(&clause.columns, layout, clause.values.len(), span)?.into_iter().enumerate() {
-            let (column, bytes) = (&layout.columns[position], statement.kept_bytes(position));
-            let value = match given.map(|value| statement.expr(clause.values[value])) {
+            let column = &layout.columns[position];
+            row.push(Some(match given.map(|value| statement.expr(clause.values[value])) {
                 Some(expr) => self.expr(expr, scope).and_then(|it| self.stored_value(Some(it), column, expr.span))?,
-                None if is_update && let Some(bytes) = &bytes => bytes.clone(),
                 None => self.stored_value(is_update.then(|| statement.old(position)), column, span)?,
-            };
-            row.push(Some(match bytes.filter(|bytes| bytes.ty != value.ty) {
-                Some(Typed { ty, .. }) => cast::in_layout_of(ty, value.expr, &value.ty.to_arrow()),
-                None => value,
             }));
         }
         if let Some([stored, first]) = source.row_ids.map(|columns| columns.map(|it| statement.old(it))) {

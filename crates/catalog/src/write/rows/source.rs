@@ -5,7 +5,6 @@ use std::sync::Arc;
 use datafusion::catalog::TableProvider;
 use holdfast_iceberg::types::{self, Names};
 use holdfast_tables::error::{Result, internal, unsupported};
-use holdfast_tables::invalid_text::bytes_column;
 use holdfast_tables::schema::{MetadataColumn, TableColumn};
 use iceberg::spec::{FormatVersion, NestedField};
 
@@ -22,8 +21,6 @@ pub struct RowSource {
     pub position: usize,
     /// The id that a row's file stores for it, and the id of that file's first row. Present if the new files have ids.
     pub row_ids: Option<[usize; 2]>,
-    /// For each of the layout's columns that has text: the same with the stored bytes, which need not be UTF-8.
-    pub bytes: Vec<Option<usize>>,
 }
 
 impl Plan {
@@ -43,8 +40,7 @@ impl Plan {
         let [file, position] = [MetadataColumn::Entry, MetadataColumn::Position].map(|it| added.add(it.column()));
         let row_ids = [stored_column(&lineage_fields()[0], "$row_id"), MetadataColumn::FirstRowId.column()];
         let row_ids = layout.has_row_ids.then(|| row_ids.map(|it| added.add(it)));
-        let bytes = added.add_bytes(&table.columns[..layout.columns.len()]);
-        Ok(RowSource { table: added.finish()?, file, position, row_ids, bytes })
+        Ok(RowSource { table: added.finish()?, file, position, row_ids })
     }
 }
 
@@ -64,7 +60,7 @@ pub fn pinned_target<'a>(
     }
 }
 
-/// Columns for a table to have after its own. Each method that adds some returns their positions.
+/// Columns for a table to have after its own. Adding one returns its position.
 pub struct AddedColumns<'a> {
     table: &'a dyn TableProvider,
     added: Vec<(TableColumn, Option<usize>)>,
@@ -76,21 +72,7 @@ impl<'a> AddedColumns<'a> {
     }
 
     pub fn add(&mut self, column: TableColumn) -> usize {
-        self.push(column, None)
-    }
-
-    /// For each of the table's first `columns` that has text, adds one with the stored bytes.
-    pub fn add_bytes(&mut self, columns: &[TableColumn]) -> Vec<Option<usize>> {
-        let add = |(root, column): (usize, &TableColumn)| {
-            let stored = bytes_column(column);
-            let field = stored.field.clone().with_name(format!("{}$bytes", column.field.name()));
-            (stored.field != column.field).then(|| self.push(TableColumn { field, ..stored }, Some(root)))
-        };
-        columns.iter().enumerate().map(add).collect()
-    }
-
-    fn push(&mut self, column: TableColumn, root: Option<usize>) -> usize {
-        self.added.push((column, root));
+        self.added.push((column, None));
         self.table.schema().fields().len() + self.added.len() - 1
     }
 

@@ -27,8 +27,6 @@ use crate::write::{Base, Operation, Plan, TableRead};
 pub struct CompactionSource {
     /// It has only the rows to copy.
     pub table: Arc<dyn TableProvider>,
-    /// For each of the layout's columns that has text: the same with the stored bytes, which need not be UTF-8.
-    pub bytes: Vec<Option<usize>>,
     /// Present if the new files have these columns.
     pub lineage: Option<Lineage>,
 }
@@ -90,8 +88,7 @@ impl Plan {
             stored_sequence_number: added.add(stored_column(&last_update, "$last_updated_sequence_number")),
             sequence_number: added.add(sequence_number_column()),
         });
-        let bytes = added.add_bytes(&table.columns);
-        Ok(Some(CompactionSource { table: added.finish()?, bytes, lineage }))
+        Ok(Some(CompactionSource { table: added.finish()?, lineage }))
     }
 }
 
