@@ -13,7 +13,7 @@ STEPS = [
     tools.install,
     dbt.install,
     # One after another, since Maven has one folder for all that it fetches.
-    lambda: (iceberg_rest.jars(), hive_metastore.jars(), spark.install()),
+    lambda: (*map(iceberg_rest.jars, iceberg_rest.JETTY), hive_metastore.jars(), spark.install()),
     emulators.install_azurite,
     emulators.install_moto,
     oidc.install,

@@ -6,7 +6,7 @@ import json
 import re
 import threading
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Self
 from urllib.parse import urlsplit
@@ -48,7 +48,10 @@ Action = Callable[[Request], Answer | None]
 
 
 class Gateway:
-    def __init__(self, upstream: str):
+    """With a `key_lifetime`, such as PT30M, it says in `/v1/config` that its catalog has idempotency keys."""
+
+    def __init__(self, upstream: str, key_lifetime: str | None = None):
+        self.key_lifetime = key_lifetime
         self.upstream = urlsplit(upstream).netloc
         self.seen: list[Request] = []
         self._rules: list[list] = []
@@ -115,6 +118,9 @@ class _Handler(BaseHTTPRequestHandler):
         if (answer := gateway._action_for(request)(request)) is None:
             self.close_connection = True
             return
+        if gateway.key_lifetime and answer.status == 200 and urlsplit(self.path).path.endswith("/v1/config"):
+            config = json.loads(answer.body) | {"idempotency-key-lifetime": gateway.key_lifetime}
+            answer = replace(answer, body=json.dumps(config).encode())
         self.send_response_only(answer.status)
         length = len(answer.body)
         for name, value in answer.headers:

@@ -116,12 +116,17 @@ def rewrite_and_expire(table: Table, keeps_tokens: bool, keeps_metadata_files: b
 
 @contextlib.contextmanager
 def lake_cluster(
-    folder: Path, url: str, env: Mapping[str, str] | None = None, more_catalogs: Sequence[str] = (), **settings: object
+    folder: Path,
+    url: str,
+    env: Mapping[str, str] | None = None,
+    more_catalogs: Sequence[str] = (),
+    key_lifetime: str | None = None,
+    **settings: object,
 ) -> Iterator[tuple[Cluster, Gateway]]:
     server, mark, options = url.partition("?")
     env = dict(env or s3_env("http://127.0.0.1:9"))
     env |= {f"ICEBERG_CREDENTIAL_{name}": env.get("ICEBERG_CREDENTIAL", "") for name in ("LAKE", "DIRECT")}
-    with Gateway(server) as gateway:
+    with Gateway(server, key_lifetime) as gateway:
         settings = {
             "catalog": [f"lake={gateway.url}{mark}{options}", f"direct={url}", *more_catalogs],
             "sweep_seconds": 1,

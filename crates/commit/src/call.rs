@@ -1,8 +1,9 @@
 //! All that the machine asks of the catalog, the storage and the ledger, and all that it is told.
 
 use holdfast_protocol::QueryError;
+use serde::{Deserialize, Serialize};
 
-use crate::{History, Kind, Note, Place};
+use crate::{History, KeyClock, Kind, Note, Place};
 
 /// One piece of I/O. Each variant names the [`Reply`] that it gets if it succeeds, unless that is [`Reply::Done`].
 ///
@@ -45,7 +46,12 @@ pub enum Call {
     /// Validates the write against the current table, or the staged one, and writes the manifests for the next request.
     Build(Content),
     /// Sends a request one time: `Answer`. After an error it may have been carried out, or may yet be.
-    Send(Request),
+    /// Without a key it gets a new one, if the catalog has idempotency keys.
+    Send(Request, Option<String>),
+    /// Makes an idempotency key, if the catalog has those: `Key`.
+    NewKey,
+    /// Asks the catalog for its time and for the lifetime of its keys, if it has those: `KeyClock`.
+    ReadKeyClock,
     /// Removes the statement's receipts and private names. Without `has_strays`, only the note's holding has any.
     Tidy { note: Box<Note>, has_strays: bool },
     /// Fails unless the query, as the ledger has it now, still waits for this coordinator's commit.
@@ -80,10 +86,12 @@ pub enum Reply {
     History(History),
     Earlier(Option<EarlierMetadata>),
     Answer(Answer),
+    Key(Option<String>),
+    KeyClock(Option<KeyClock>),
 }
 
-/// A request that changes the catalog.
-#[derive(Clone, Debug)]
+/// A request that changes the catalog. A [`Note`] may store it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Commits the snapshot that was built last, if the table's UUID and `main` are still those that it was built on.
     Commit(Place),

@@ -34,6 +34,8 @@ pub(crate) struct Committer<'a> {
     pub refusals: u32,
     /// Whether this try has asked to mark the statement's schema.
     pub has_marked: bool,
+    /// Whether this try has repeated the request without a condition, under its key.
+    pub has_repeated: bool,
 }
 
 impl<'a> Committer<'a> {
@@ -50,6 +52,7 @@ impl<'a> Committer<'a> {
             requests: 0,
             refusals: 0,
             has_marked: false,
+            has_repeated: false,
         }
     }
 
@@ -157,9 +160,13 @@ impl<'a> Committer<'a> {
 
     /// Sends a request, if this coordinator still owns the query. The caller must look at what became of it.
     pub async fn send(&mut self, request: Request) -> Result<()> {
+        self.send_under(request, None).await
+    }
+
+    pub async fn send_under(&mut self, request: Request, key: Option<String>) -> Result<()> {
         self.check_budget()?;
         self.port.call(Call::CheckOwner).await?;
-        self.send_unchecked(request).await
+        self.send_unchecked(request, key).await
     }
 
     /// Sends a request that may be repeated freely, until the catalog takes it or keeps refusing it.
@@ -177,9 +184,9 @@ impl<'a> Committer<'a> {
         }
     }
 
-    pub async fn send_unchecked(&mut self, request: Request) -> Result<()> {
+    pub async fn send_unchecked(&mut self, request: Request, key: Option<String>) -> Result<()> {
         self.requests += 1;
-        let answer = self.port.answer(Call::Send(request)).await;
+        let answer = self.port.answer(Call::Send(request, key)).await;
         self.in_doubt |= matches!(answer, Err(_) | Ok(Answer::Broke(_) | Answer::Barred(_)));
         self.answer = Some(answer?);
         Ok(())

@@ -59,7 +59,7 @@ impl Committer<'_> {
             {
                 return Ok(Break(Verdict::Refused(error)));
             }
-            self.send(Request::Create(first.clone())).await?;
+            self.send_under_logged_key(Request::Create(first.clone())).await?;
         }
         self.next_step();
         loop {
@@ -166,7 +166,7 @@ impl Committer<'_> {
         }
         // The request does no harm when it is late, so it puts nothing in doubt.
         self.has_marked = true;
-        let _ = self.port.call(Call::Send(Request::MarkNamespace(namespace.to_owned()))).await;
+        let _ = self.port.call(Call::Send(Request::MarkNamespace(namespace.to_owned()), None)).await;
         self.note.has_bare_schema = self.is_bare(namespace).await?;
         if self.note.has_bare_schema { self.record().await } else { Ok(()) }
     }

@@ -95,4 +95,6 @@ typed_calls! {
     history: History(crate::History),
     earlier: Earlier(Option<crate::EarlierMetadata>),
     answer: Answer(crate::Answer),
+    key: Key(Option<String>),
+    clock: KeyClock(Option<crate::KeyClock>),
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use holdfast_protocol::{ErrorCode, QueryError};
 use serde::{Deserialize, Serialize};
 
-use crate::{Place, Result, Settled, Statement, Version};
+use crate::{LoggedKey, Place, Result, Settled, Statement, Version};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -24,6 +24,8 @@ pub struct Note {
     pub delivery: Delivery,
     /// How long the commit had [lasted](crate::Try::lasted) at the try that sent that request.
     pub sent_after: Duration,
+    /// The idempotency key of the latest request that a later try may have to repeat.
+    pub key: Option<LoggedKey>,
     /// The statement whose request without a condition may be on its way.
     pub outstanding: Option<Statement>,
     /// Whether that request was refused for the state that it would itself have left, as a gateway's second copy is.
@@ -45,7 +47,7 @@ pub struct Note {
 pub enum Delivery {
     #[default]
     NotSent,
-    /// It may have been sent, and so is never sent again.
+    /// It may have been sent, and so is sent again only under its key.
     Sent,
     /// The catalog itself has turned it down, so it is no longer on its way.
     Declined,

@@ -119,7 +119,7 @@ impl Committer<'_> {
             Change::Rename { kind, to, .. } => self.risk_of_rename(earlier, own, *kind, to).await,
             Change::ReplaceView { uuid, .. } => {
                 let view = self.load_if_meant(Kind::View, &own.home, uuid).await?;
-                let fence = Call::Send(Request::FenceView(own.home.clone()));
+                let fence = Call::Send(Request::FenceView(own.home.clone()), None);
                 let is_fenced = view.is_some_and(|it| !it.is_folder)
                     && matches!(self.port.answer(fence).await, Ok(Answer::Accepted));
                 Ok(if is_fenced { Risk::IsOver } else { Risk::MayUndo })

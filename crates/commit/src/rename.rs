@@ -1,7 +1,7 @@
-//! Renaming a table or a view. The request names no UUID, so it is [sent once](crate::unconditional).
+//! Renaming a table or a view. The request names no UUID, so it is [logged first](crate::unconditional).
 //!
-//! A rename leaves no receipt, and two statements that ask for the same one cannot tell whose request made it. So each
-//! first *signs* the relation: it sets a property to digests of both names and its token. A later signature then also
+//! A rename leaves no receipt, and without keys two statements that ask for the same one cannot tell whose request made it.
+//! So each first *signs* the relation: it sets a property to digests of both names and its token. A later signature then also
 //! shows under which name the next rename found the relation.
 
 use serde_json::json;
@@ -15,7 +15,12 @@ impl Committer<'_> {
         let home = self.statement.home.clone();
         self.take_doubt_from_log();
         let mut must_sign = self.note.delivery == Delivery::NotSent;
-        while let Some(found) = self.load_if_meant(kind, &home, uuid).await? {
+        let request = Request::Rename { kind, from: home.clone(), to: to.clone() };
+        loop {
+            if self.may_repeat() && !self.would_move_another(kind, uuid, to).await? {
+                self.repeat(request.clone()).await?;
+            }
+            let Some(found) = self.load_if_meant(kind, &home, uuid).await? else { break };
             if self.has_been_at(&found, to) {
                 return Ok(Verdict::Applied.into());
             }
@@ -34,7 +39,7 @@ impl Committer<'_> {
                 self.sign(kind, uuid, to).await?;
                 continue;
             } else {
-                Ok(Request::Rename { kind, from: home.clone(), to: to.clone() })
+                Ok(request.clone())
             };
             if let Some(settled) = self.send_once(next).await? {
                 return Ok(settled);
@@ -44,6 +49,12 @@ impl Committer<'_> {
             true => self.trace_rename(kind, uuid, to).await,
             false => Ok(self.overtaken(Problem::Missing(kind)).into()),
         }
+    }
+
+    /// Whether the request would succeed now, and for a relation that the statement does not mean.
+    async fn would_move_another(&self, kind: Kind, uuid: &str, to: &Place) -> Result<bool> {
+        let source = self.load(kind, &self.statement.home).await?;
+        Ok(source.is_some_and(|it| !it.uuid.eq_ignore_ascii_case(uuid)) && self.kind_at(to).await?.is_none())
     }
 
     /// Signs the relation, unless the catalog refuses that: a rename needs other rights, and may still succeed.
@@ -62,6 +73,12 @@ impl Committer<'_> {
         let (missing, may_be_made) = (self.overtaken(Problem::Missing(kind)), self.in_doubt || self.was_accepted());
         let there = self.load(kind, to).await?;
         if let Some(found) = there.as_ref().filter(|it| it.uuid.eq_ignore_ascii_case(uuid)) {
+            if self.is_key_refused() {
+                return Ok(self.made_by_another(Problem::Missing(kind)));
+            }
+            if self.note.key.is_some() && self.was_accepted() {
+                return Ok(Verdict::Applied.into());
+            }
             // Of two statements that ask for the same rename, the one that signed last takes it for its own.
             let is_ours = found.signature == Some(self.signature(to));
             let has_rival = !is_ours && was_signed_at(found, &self.statement.home) && was_signed_for(found, to);
@@ -90,9 +107,9 @@ impl Committer<'_> {
         let Some(stranger) = there.filter(|it| self.was_accepted() && !was_put_at(it, to)) else {
             return Ok(self.lost_track());
         };
-        // The request has then moved the next of that name. Only the try that heard the answer gets here, so the request
-        // that undoes this is sent once too.
-        if was_overtaken {
+        // The request has then moved the next of that name. Only the try that heard the first answer undoes this, so
+        // that request is sent once too.
+        if was_overtaken && !self.has_repeated {
             self.send(Request::Rename { kind, from: to.clone(), to: home.clone() }).await?;
             if self.load_if_meant(kind, &home, &stranger.uuid).await?.is_some() {
                 return Ok(missing.into());

@@ -24,6 +24,8 @@ pub enum Sabotage {
     Once,
     /// A request without a condition is sent without being logged.
     Log,
+    /// A request is repeated under a key that the catalog may have forgotten.
+    Lifetime,
     /// Rows are changed though a file that they are in has left the table.
     TargetRemoved,
     /// Rows are changed though a file that they are in has got other deletes.

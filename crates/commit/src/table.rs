@@ -123,7 +123,7 @@ impl Committer<'_> {
     /// Sends the snapshot that was built on the version which the latest look has shown.
     async fn send_rows(&mut self, place: Place) -> Result<()> {
         let before = self.requests;
-        let sent = self.send(Request::Commit(place)).await;
+        let sent = self.send_and_repeat(Request::Commit(place)).await;
         if self.requests > before {
             self.note.replayable_on = self.note.absent_from.clone();
         }

@@ -1,7 +1,8 @@
 //! The statements whose request has no condition: changing a view, creating and dropping a schema, and renaming.
 //!
-//! Nothing can stop such a request, and a second copy could undo a later statement. So it is logged first, and sent
-//! once. If its answer is lost, later tries only look. They end with `COMMIT_UNKNOWN` unless the change shows up.
+//! A second copy of such a request could undo a later statement. So it is logged first. If its answer is lost, later tries
+//! repeat it under its [idempotency key](crate::key). Without one they only look, and end with `COMMIT_UNKNOWN` unless the
+//! change shows up.
 
 use std::time::Duration;
 
@@ -24,18 +25,66 @@ impl Committer<'_> {
         self.note.delivery != Delivery::NotSent || self.may_be_restored()
     }
 
+    fn has_waited(&self) -> bool {
+        self.given.is_overdue || self.given.lasted >= self.note.sent_after + LONGEST_WAIT
+    }
+
+    /// Whether this try could still [repeat](Self::repeat) an unanswered request.
+    pub(crate) fn may_repeat(&self) -> bool {
+        self.in_doubt && !self.has_repeated && self.note.key.is_some()
+    }
+
+    /// Sends an unanswered request again, if it has a key that the catalog still keeps. Returns whether it did, in which
+    /// case the caller must look again. This may be the first copy to arrive, so a look must have shown that it does no harm.
+    pub(crate) async fn repeat(&mut self, request: Request) -> Result<bool> {
+        let key = if self.may_repeat() { self.live_key(&request).await? } else { None };
+        if key.is_none() {
+            return Ok(false);
+        }
+        self.next_step();
+        self.has_repeated = true;
+        self.port.call(Call::CheckOwner).await?;
+        let sent = self.send_unchecked(request.clone(), key).await;
+        self.note_answer_to_key(&request).await?;
+        if self.is_key_refused() {
+            self.log_delivery(Delivery::Declined).await?;
+        }
+        self.in_doubt = !self.is_key_refused() && !self.was_accepted();
+        if !self.in_doubt || matches!(self.answer, Some(Answer::Barred(_))) {
+            return Ok(true);
+        }
+        // The next try may get the recorded answer. In the end only looks are left, as without a key.
+        match (sent, self.answer.take()) {
+            (Err(error), _) | (_, Some(Answer::Busy(error))) if !self.given.is_overdue => Err(error),
+            (_, Some(Answer::Refused(error))) if error.code == ErrorCode::PermissionDenied && !self.has_waited() => {
+                Err(error)
+            }
+            _ => Ok(true),
+        }
+    }
+
+    /// The verdict for a change that is there, though the catalog has refused the request's key.
+    pub(crate) fn made_by_another(&self, problem: Problem) -> Settled {
+        match self.may_be_restored() && !self.statement.is_lenient {
+            true => self.unknown("its request was refused, but the ledger may have forgotten another"),
+            false => self.overtaken(problem).into(),
+        }
+    }
+
     /// Takes the next step after a look has shown that the change is not made. `next` is the request, or else the
     /// verdict that the look calls for. Returns `None` if the request was sent, and the caller must look again.
     pub(crate) async fn send_once(&mut self, next: Result<Request, Verdict>) -> Result<Option<Settled>> {
         if self.in_doubt {
             let why = "its request has not been answered, cannot safely be sent again, and may yet arrive";
-            let has_waited = self.given.is_overdue || self.given.lasted >= self.note.sent_after + LONGEST_WAIT;
             return match &self.answer {
                 Some(Answer::Barred(error)) => Ok(Some(self.unknown(&error.message))),
                 Some(Answer::Broke(error)) => Err(error.clone()),
-                _ if has_waited => Ok(Some(self.unknown(why))),
+                _ if self.has_waited() => Ok(Some(self.unknown(why))),
                 _ => Err(self.error(Problem::Unavailable(why))),
             };
+        }
+        if self.has_repeated && self.was_accepted() {
+            return Ok(Some(self.unknown("its request was carried out, but the catalog no longer shows the change")));
         }
         let request = match (self.refusal().await?, next) {
             (_, Err(verdict)) => return Ok(Some(verdict.into())),
@@ -52,6 +101,11 @@ impl Committer<'_> {
             return Ok(Some(Verdict::Refused(error).into()));
         }
         self.check_budget()?;
+        // A copy that was denied or throttled may yet be replayed, so its key is kept.
+        let key = match self.live_key(&request).await? {
+            None => self.draw_key(&request).await?,
+            kept => kept,
+        };
         // Only the owner can write to the log, so this is also the check that it still is the owner.
         let before = self.note.delivery;
         if let Err(error) = self.log_delivery(Delivery::Sent).await {
@@ -59,8 +113,10 @@ impl Committer<'_> {
             let _ = self.log_delivery(before).await;
             return Err(error);
         }
-        self.send_unchecked(request).await?;
-        self.note.may_be_repeated = self.is_refused_like_a_copy() && !self.skips(Sabotage::Refusal);
+        self.send_unchecked(request.clone(), key).await?;
+        self.note_answer_to_key(&request).await?;
+        self.note.may_be_repeated =
+            self.is_refused_like_a_copy() && !self.is_key_refused() && !self.skips(Sabotage::Refusal);
         if matches!(self.answer, Some(Answer::Overtaken | Answer::Refused(_) | Answer::Busy(_))) {
             self.log_delivery(Delivery::Declined).await?;
         }
@@ -87,9 +143,18 @@ impl Committer<'_> {
             let is_ours = |it: Namespace| it.has_properties.then(|| it.creator.as_ref() == Some(&self.statement.token));
             let found = self.namespace(&name).await?;
             let request = if found.is_some() { Request::ClaimNamespace } else { Request::CreateNamespace };
-            match found.filter(|it| !it.may_be_made_up).map(is_ours) {
+            let is_ours = found.filter(|it| !it.may_be_made_up).map(is_ours);
+            // To claim a schema that is real by now would take it from its creator.
+            if is_ours != Some(Some(true))
+                && (self.repeat(Request::CreateNamespace(name.clone())).await?
+                    || (is_ours.is_none() && self.repeat(Request::ClaimNamespace(name.clone())).await?))
+            {
+                continue;
+            }
+            match is_ours {
                 Some(Some(true)) => break,
                 Some(_) if self.was_accepted() => break,
+                Some(None) if self.is_key_refused() => return Ok(self.made_by_another(Problem::SchemaExists)),
                 Some(None) if self.may_have_sent() && !self.statement.is_lenient => {
                     return Ok(self.unknown("the schema is there, and the catalog does not say whose it is"));
                 }
@@ -106,21 +171,33 @@ impl Committer<'_> {
         Ok(Verdict::Applied.into())
     }
 
-    /// Drops a schema. That leaves no receipt, so its absence after the request is all that can be seen.
+    /// Drops a schema. That leaves no receipt, so without a key its absence after the request is all that can be seen.
     pub(crate) async fn drop_schema(&mut self) -> Result<Settled> {
         let name = self.statement.home.namespace.clone();
         self.take_doubt_from_log();
-        while self.namespace(&name).await?.is_some() {
+        let request = Request::DropNamespace(name.clone());
+        loop {
+            if self.namespace(&name).await?.is_none() {
+                if self.repeat(request.clone()).await? {
+                    continue;
+                }
+                break;
+            }
             let next = match self.port.call(Call::CheckEmpty).await {
                 Err(error) if error.code == ErrorCode::SchemaNotEmpty => Err(Verdict::Refused(error)),
-                checked => checked.map(|_| Ok(Request::DropNamespace(name.clone())))?,
+                checked => checked.map(|_| Ok(request.clone()))?,
             };
+            if next.is_ok() && self.repeat(request.clone()).await? {
+                continue;
+            }
             if let Some(settled) = self.send_once(next).await? {
                 return Ok(settled);
             }
         }
         Ok(if self.in_doubt || self.was_accepted() {
             Verdict::Applied.into()
+        } else if self.is_key_refused() {
+            self.made_by_another(Problem::SchemaMissing)
         } else if self.may_have_sent() && !self.statement.is_lenient {
             self.unknown("the schema is gone, either by another's request or by a repeat of this statement's")
         } else {

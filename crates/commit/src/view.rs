@@ -1,4 +1,4 @@
-//! Changing a view that exists. The protocol has no condition for that, so the request is [sent once](crate::unconditional).
+//! Changing a view that exists. The protocol has no condition for that, so the request is [logged first](crate::unconditional).
 //!
 //! Some servers can be made to refuse a version that arrives late: see [`Request::FenceView`]. A statement that does not
 //! succeed asks for that before it ends. Nothing shows whether the server is one of those, so a doubt stays a doubt.
@@ -19,6 +19,9 @@ impl Committer<'_> {
             };
             if let Some(settled) = ending {
                 return Ok(settled);
+            }
+            if self.repeat(Request::ReplaceView(home.clone())).await? {
+                continue;
             }
             // The request is refused if another replacement has come first.
             if view.metadata_file != seen_file {

@@ -186,10 +186,10 @@ fn each_rule_for_writes_is_missed_when_it_is_switched_off() {
 #[cfg(feature = "sabotage")]
 #[test]
 fn each_rule_of_the_commit_is_missed_when_it_is_switched_off() {
-    use holdfast_commit::Sabotage::{Fence, Gap, Log, Once, Receipt, Refusal, Restore, Vanished};
+    use holdfast_commit::Sabotage::{Fence, Gap, Lifetime, Log, Once, Receipt, Refusal, Restore, Vanished};
     use holdfast_simulator::check::Promise::ExactlyOnce;
 
-    for sabotage in [Receipt, Fence, Gap, Refusal, Restore, Vanished, Once, Log] {
+    for sabotage in [Receipt, Fence, Gap, Refusal, Restore, Vanished, Once, Log, Lifetime] {
         let restores = sabotage == Restore;
         let options = Options { writes: true, restores, commit_sabotage: Some(sabotage), ..Options::default() };
         let summary = fuzz::run_seeds(0..1000, options);

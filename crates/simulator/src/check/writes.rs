@@ -5,7 +5,7 @@ use holdfast_protocol::{ErrorCode, QueryLog, QueryState};
 
 use super::Promise::ExactlyOnce;
 use super::{Violation, answer};
-use crate::model::catalog::Catalog;
+use crate::model::catalog::{Catalog, Truth};
 use crate::world::{QueryIndex, World};
 
 /// Must hold whenever the catalog or the log changes, also after the query has ended.
@@ -22,13 +22,17 @@ pub fn agree(world: &World, query: QueryIndex) -> Result<(), Violation> {
 
     // Never told wrongly.
     let is_made = !truth.effects.is_empty();
-    let may_be_complete = is_made || truth.was_matched || truth.was_replayed;
+    // Without a key's answer, a rival's equal change passes for the statement's: journal/bugs/writes-complete-for-anothers-change.md.
+    let may_be_complete = is_made || (truth.was_matched && !is_told_by_key(&query.catalog)) || truth.was_replayed;
     ExactlyOnce.requires(may_be_complete || !is_complete, || format!("{id} is complete, but has not taken effect"))?;
     // What is left of journal/bugs/writes-refused-commit-is-replayed.md. Its files must still be there.
     let is_unfenced = truth.was_replayed && truth.was_fence_denied;
     // What is left of journal/bugs/writes-refusal-of-a-second-copy.md: rivals have made the refusal true.
     let is_explained = |code| matches!(code, ErrorCode::AlreadyExists | ErrorCode::SchemaNotEmpty);
-    let is_overtaken = truth.was_repeated && lacks_condition && log.error().is_some_and(|it| is_explained(it.code));
+    let is_overtaken = truth.was_repeated
+        && lacks_condition
+        && !query.catalog.keeps_keys()
+        && log.error().is_some_and(|it| is_explained(it.code));
     let may_be_made = !has_failed || is_unfenced || is_overtaken;
     ExactlyOnce.requires(may_be_made || !is_made, || format!("{id} is {state:?}, but has taken effect"))?;
 
@@ -64,6 +68,12 @@ pub fn may_have_asked(log: &QueryLog, catalog: &Catalog) -> bool {
     catalog.truth.was_asked || catalog.truth.may_be_restored || (was_ready && !log.epoch.is_first())
 }
 
+/// Whether the catalog would tell a repeat of the request what became of the first copy.
+fn is_told_by_key(catalog: &Catalog) -> bool {
+    let Truth { was_denied, was_broken, may_be_restored, .. } = catalog.truth;
+    catalog.keeps_keys() && !was_denied && !was_broken && !may_be_restored
+}
+
 fn note(log: &QueryLog) -> Note {
     Note::decode(&log.note).expect("the machine wrote it")
 }
@@ -80,6 +90,8 @@ pub fn cannot_be_told(log: &QueryLog, catalog: &Catalog) -> bool {
         Change::Create(_) => truth.may_be_restored && truth.was_disturbed && !catalog.shows_created(),
         Change::Drop { .. } => truth.may_be_restored && (truth.was_moved || !truth.effects.is_empty()),
         Change::Snapshot { .. } => catalog.meant().is_none() || truth.was_erased || truth.was_barred,
+        // A throttled request is not in doubt, so nobody asks its key about a replay.
+        _ if is_told_by_key(catalog) && !truth.was_replayed => truth.was_disturbed,
         // The second copy is refused, and neither a dropped schema nor an unsigned relation shows who came first.
         Change::DropSchema if truth.was_repeated || truth.is_forgotten => true,
         // The same, if the change was made by the replay of a request that had been refused.

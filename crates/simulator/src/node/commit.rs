@@ -16,7 +16,7 @@ use holdfast_scheduler::owner::{CommitOutcome, CommitProgress};
 
 use super::coordinator;
 use crate::check;
-use crate::model::catalog::{Catalog, Entry, Message};
+use crate::model::catalog::{Catalog, Entry, Keys, Message};
 use crate::model::data;
 use crate::model::network::Endpoint;
 use crate::moments::Moment;
@@ -54,9 +54,11 @@ pub struct Try {
 }
 
 impl Try {
-    fn message(&self, request: Request) -> Message {
+    fn message(&self, catalog: &mut Catalog, request: Request, key: Option<String>) -> Message {
+        let key = key.or_else(|| catalog.keys.as_mut().map(Keys::draw));
         let main = self.current.as_ref().and_then(|table| table.history.main);
-        Message { request, main, is_replay: false, files: (self.built == Content::Rows).then(|| self.files.clone()) }
+        let files = (self.built == Content::Rows).then(|| self.files.clone());
+        Message { request, key, main, is_replay: false, was_turned_away: false, files }
     }
 }
 
@@ -115,6 +117,13 @@ impl World {
             self.play_lost_history(turn.query, given.clone(), &files);
         }
         let query = &mut self.queries[turn.query];
+        let Catalog { keys, truth, .. } = &mut query.catalog;
+        if let Some(keys) = keys.as_mut().filter(|_| follows_takeover && truth.requests_on_their_way == 0)
+            && self.random.chance(0.3)
+        {
+            keys.expire();
+            truth.have_keys_expired = true;
+        }
         query.history.catalog_failed_last_try = false;
         query.catalog.truth.was_made_before_last_try = !query.catalog.truth.effects.is_empty();
         given.may_be_restored = query.catalog.truth.may_be_restored;
@@ -136,8 +145,8 @@ impl World {
             let reply = match call {
                 Call::Record(_) | Call::CheckOwner | Call::Pause => Reply::Done,
                 Call::IsDenialLocal => Reply::Flag(false),
-                Call::Send(request) => {
-                    let message = lost.message(request);
+                Call::Send(request, key) => {
+                    let message = lost.message(catalog, request, key);
                     catalog.truth.was_asked |= catalog.is_asked_by(&message);
                     Reply::Answer(catalog.receive(&message))
                 }
@@ -220,14 +229,21 @@ impl World {
             }
             Call::IsDenialLocal => (Duration::ZERO, Ok(Reply::Flag(false))),
             Call::Pause => (self.random.seconds(0.01..0.5), Ok(Reply::Done)),
+            // A coordinator knows from its first request whether the catalog has keys.
+            call if matches!(call, Call::NewKey)
+                || matches!(call, Call::ReadKeyClock if self.queries[turn.query].catalog.keys.is_none()) =>
+            {
+                (Duration::ZERO, Ok(look(&mut self.queries[turn.query].catalog, &mut this_try, call)))
+            }
             call if self.is_cut_off(turn.from) => {
                 let catalog = &mut self.queries[turn.query].catalog;
-                if let Call::Send(request) = call {
-                    catalog.truth.was_asked |= catalog.is_asked_by(&this_try.message(request));
+                if let Call::Send(request, key) = call {
+                    let message = this_try.message(catalog, request, key);
+                    catalog.truth.was_asked |= catalog.is_asked_by(&message);
                 }
                 (TIMEOUT, Err(failure(ErrorCode::CatalogUnavailable)))
             }
-            Call::Send(request) => return self.send_request(turn, this_try, request),
+            Call::Send(request, key) => return self.send_request(turn, this_try, request, key),
             _ if self.random.chance(CHANCE_OF_FAILED_LOOK) => (self.settings.network_delay, Err(self.outage(turn))),
             Call::Build(content) => {
                 this_try.built = content;
@@ -251,8 +267,8 @@ impl World {
     }
 
     /// Passes a request through the gateway.
-    fn send_request(&mut self, turn: Turn, this_try: Box<Try>, request: Request) {
-        let message = this_try.message(request);
+    fn send_request(&mut self, turn: Turn, this_try: Box<Try>, request: Request, key: Option<String>) {
+        let message = this_try.message(&mut self.queries[turn.query].catalog, request, key);
         let (is_hostile, denial) = (self.settings.hostile_catalogs, failure(ErrorCode::PermissionDenied));
         self.reach(Moment::RequestSent, Endpoint::Coordinator(turn.from));
         let catalog = &mut self.queries[turn.query].catalog;
@@ -275,11 +291,12 @@ impl World {
             _ => return self.deliver(turn, self.settings.network_delay, message, Some(this_try)),
         };
         let truth = &mut self.queries[turn.query].catalog.truth;
+        truth.was_broken |= matches!(reply, Ok(Answer::Broke(_)));
         truth.was_barred |= matches!(reply, Ok(Answer::Barred(_)));
         truth.was_denied |= matches!(reply, Ok(Answer::Barred(_) | Answer::Refused(_)));
         truth.was_fence_denied |= is_fence && matches!(reply, Ok(Answer::Barred(_) | Answer::Refused(_)));
         if matches!(reply, Ok(Answer::Refused(_) | Answer::Busy(_))) {
-            self.perhaps_replay(turn, &message, 0.3);
+            self.perhaps_replay(turn, &Message { was_turned_away: true, ..message.clone() }, 0.3);
         }
         // Unless the catalog itself has answered, the request may arrive, also long after its sender has given up.
         if !matches!(reply, Ok(Answer::Refused(_) | Answer::Busy(_))) && self.random.chance(0.8) {
@@ -352,6 +369,8 @@ fn look(catalog: &mut Catalog, this_try: &mut Try, call: Call) -> Reply {
         }
         Call::KindAt(place) => Reply::Kind(catalog.load(&place).map(|entry| entry.kind)),
         Call::LoadNamespace(name) => Reply::Namespace(catalog.namespace(&name)),
+        Call::NewKey => Reply::Key(catalog.keys.as_mut().map(Keys::draw)),
+        Call::ReadKeyClock => Reply::KeyClock(catalog.keys.as_ref().map(Keys::clock)),
         Call::ListPrivate => Reply::Places(catalog.private_places()),
         Call::ReadHistory => Reply::History(current.as_ref().expect("a table was found").history.clone()),
         Call::FindFiles => Reply::Flag(current.as_ref().is_some_and(|table| table.has_files)),

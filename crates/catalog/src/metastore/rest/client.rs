@@ -6,16 +6,18 @@
 use std::collections::HashMap;
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use holdfast_commit::{Answer, Unsettled};
+use chrono::DateTime;
+use holdfast_commit::{Answer, KeyClock, Unsettled};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal, unsupported};
+use jiff::{Span, SpanRelativeTo};
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use reqwest::header::{CONTENT_TYPE, LOCATION};
+use reqwest::header::{CONTENT_TYPE, DATE, LOCATION};
 use reqwest::redirect::Policy;
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
@@ -45,11 +47,15 @@ pub struct Request {
     pub route: Vec<String>,
     pub query: Query<'static>,
     pub body: Option<Value>,
+    /// Its idempotency key. Without one it gets a new one, if the catalog has those.
+    pub key: Option<String>,
 }
 
 pub struct Reply {
     pub status: StatusCode,
     pub body: Bytes,
+    /// The server's time, since 1970.
+    date: Option<Duration>,
 }
 
 #[derive(Deserialize)]
@@ -64,6 +70,8 @@ struct Configuration {
     defaults: Option<HashMap<String, String>>,
     overrides: Option<HashMap<String, String>>,
     endpoints: Option<Vec<String>>,
+    #[serde(rename = "idempotency-key-lifetime")]
+    key_lifetime: Option<String>,
 }
 
 #[derive(Clone)]
@@ -72,6 +80,8 @@ struct Routes {
     /// `None` if the server does not list its routes.
     has_views: Option<bool>,
     is_seaweed: bool,
+    /// For how long the server keeps an idempotency key. `None` if it announces no keys.
+    key_lifetime: Option<Duration>,
 }
 
 impl Request {
@@ -80,7 +90,13 @@ impl Request {
     }
 
     pub fn delete(route: &[&str]) -> Self {
-        Self { method: Method::DELETE, route: route.iter().map(ToString::to_string).collect(), query: &[], body: None }
+        Self {
+            method: Method::DELETE,
+            route: route.iter().map(ToString::to_string).collect(),
+            query: &[],
+            body: None,
+            key: None,
+        }
     }
 }
 
@@ -105,10 +121,20 @@ impl OwnError {
         self.is_of_type(words) || self.message.as_ref().is_some_and(|message| has_any(message, words))
     }
 
+    /// Whether it is about the request's idempotency key, and not about the request. The protocol names no such errors.
+    fn is_about_key(&self) -> bool {
+        self.is_of_type(&["Idempoten", "InProgress"])
+    }
+
     /// Whether the request was turned away unread. AWS throttles with a 400, and a warehouse's prefix can change.
     pub fn is_transient(&self) -> bool {
         self.is_of_type(&["Throttl", "TooManyRequests", "SlowDown", "NoSuchWarehouse"])
     }
+}
+
+/// Reads a duration of ISO 8601, such as `PT30M`.
+fn parse_duration(text: &str) -> Option<Duration> {
+    text.parse::<Span>().ok()?.to_duration(SpanRelativeTo::days_are_24_hours()).ok()?.try_into().ok()
 }
 
 /// Servers spell `NoSuchTable` also as `no_such_table`.
@@ -176,6 +202,22 @@ impl Client {
         Ok(self.breaker.run(self.routes()).await?.has_views)
     }
 
+    /// A new idempotency key, if the server has those. The protocol asks for a UUIDv7, whose time decides nothing here.
+    pub async fn new_key(&self) -> Result<Option<String>> {
+        let millis = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let key = uuid::Builder::from_unix_timestamp_millis(millis, &rand::random()).into_uuid();
+        Ok(self.routes().await?.key_lifetime.map(|_| key.to_string()))
+    }
+
+    /// Asks anew, since the server may have been replaced by one without keys.
+    pub async fn key_clock(&self) -> Result<Option<KeyClock>> {
+        if self.routes().await?.key_lifetime.is_none() {
+            return Ok(None);
+        }
+        let (routes, date) = self.breaker.run(self.ask_for_routes()).await?;
+        Ok(date.zip(routes.key_lifetime).map(|(now, lifetime)| KeyClock { now, lifetime }))
+    }
+
     pub async fn finds_malformed(&self, segments: &[&str]) -> Result<bool> {
         let is_malformed = |reply: &Reply| {
             Ok(reply.status == StatusCode::BAD_REQUEST
@@ -224,9 +266,13 @@ impl Client {
 
     /// Sends a request once, and returns the body of a success, or else how it was turned down. After an error, the
     /// request may have been carried out, or may yet be.
-    pub async fn change(&self, Request { method, route, query, body }: &Request) -> Result<Result<Bytes, Answer>> {
+    pub async fn change(&self, Request { method, route, query, body, key }: &Request) -> Result<Result<Bytes, Answer>> {
         let (route, body) = (Vec::from_iter(route.iter().map(String::as_str)), body.as_ref().map(Value::to_string));
-        let reply = match self.call(method.clone(), &route, query, body.map(Bytes::from)).await {
+        let sent = async {
+            let key = if key.is_some() { key.clone() } else { self.new_key().await? };
+            self.call(method.clone(), &route, query, body.map(Bytes::from), key.as_deref()).await
+        };
+        let reply = match sent.await {
             Ok(reply) => reply,
             Err(Unsettled::NotSent(error)) => return Ok(Err(Answer::Busy(error))),
             Err(Unsettled::InDoubt(error)) => return Err(error),
@@ -240,6 +286,10 @@ impl Client {
             // The protocol has a 500 for it, but not every server.
             (400..500, Some(kind)) if kind.contains("StateUnknown") => {
                 Answer::Broke(with(ErrorCode::CatalogUnavailable))
+            }
+            // The server is still at an earlier copy with this key, or holds the key for one that it takes to differ.
+            (409 | 422 | 425, _) if error.as_ref().is_some_and(OwnError::is_about_key) => {
+                return Err(with(ErrorCode::CatalogUnavailable));
             }
             (400 | 404, _) if error.as_ref().is_some_and(OwnError::is_transient) => {
                 self.doubt_routes(&reply);
@@ -263,7 +313,7 @@ impl Client {
     }
 
     async fn read(&self, segments: &[&str], query: Query<'_>) -> Result<Reply> {
-        self.call(Method::GET, segments, query, None).await.map_err(Unsettled::into_error)
+        self.call(Method::GET, segments, query, None, None).await.map_err(Unsettled::into_error)
     }
 
     /// To a route below the warehouse's prefix.
@@ -273,39 +323,42 @@ impl Client {
         segments: &[&str],
         query: Query<'_>,
         json: Option<Bytes>,
+        key: Option<&str>,
     ) -> Result<Reply, Unsettled> {
         let routes = self.routes().await?;
         let prefix = routes.prefix.iter().map(String::as_str);
-        self.send(method, self.url(prefix.chain(segments.iter().copied()), query), json).await
+        self.send(method, self.url(prefix.chain(segments.iter().copied()), query), json, key).await
     }
 
     /// The server says under which prefix the warehouse's routes are.
     async fn routes(&self) -> Result<Routes> {
-        let ask = async || {
-            let query: Vec<_> = self.warehouse.iter().map(|warehouse| ("warehouse", warehouse.as_str())).collect();
-            let reply =
-                self.send(Method::GET, self.url(["config"], &query), None).await.map_err(Unsettled::into_error)?;
-            let lacks_it = || self.unavailable("it has no /v1/config for this warehouse");
-            if matches!(reply.status.as_u16(), 400 | 404) {
-                return Err(lacks_it());
-            }
-            let Configuration { defaults, overrides, endpoints } = self.decode(&reply)?;
-            if defaults.is_none() && overrides.is_none() && endpoints.is_none() {
-                return Err(lacks_it());
-            }
-            let (defaults, overrides) = (defaults.unwrap_or_default(), overrides.unwrap_or_default());
-            let prefix = overrides.get("prefix").or(defaults.get("prefix"));
-            let segments = prefix.into_iter().flat_map(|prefix| prefix.split('/')).filter(|it| !it.is_empty());
-            let prefix = segments.map(|it| percent_encoding::percent_decode_str(it).decode_utf8_lossy().into());
-            // It does not say its name. It lists no endpoints, and only echoes the bucket that was asked for, if any.
-            let echoed = overrides.get("prefix").map(|bucket| format!("s3://{bucket}"));
-            let is_seaweed = echoed.as_ref() == defaults.get("warehouse") && (echoed.is_some() || endpoints.is_none());
-            let has_views =
-                endpoints.filter(|all| !all.is_empty()).map(|all| all.iter().any(|it| it.contains("/views")));
-            Ok(Routes { prefix: prefix.collect(), has_views, is_seaweed })
-        };
         let cell = self.routes.lock().clone();
-        cell.get_or_try_init(ask).await.cloned()
+        cell.get_or_try_init(async || Ok(self.ask_for_routes().await?.0)).await.cloned()
+    }
+
+    /// Also returns the server's time.
+    async fn ask_for_routes(&self) -> Result<(Routes, Option<Duration>)> {
+        let query: Vec<_> = self.warehouse.iter().map(|warehouse| ("warehouse", warehouse.as_str())).collect();
+        let reply =
+            self.send(Method::GET, self.url(["config"], &query), None, None).await.map_err(Unsettled::into_error)?;
+        let lacks_it = || self.unavailable("it has no /v1/config for this warehouse");
+        if matches!(reply.status.as_u16(), 400 | 404) {
+            return Err(lacks_it());
+        }
+        let Configuration { defaults, overrides, endpoints, key_lifetime } = self.decode(&reply)?;
+        if defaults.is_none() && overrides.is_none() && endpoints.is_none() {
+            return Err(lacks_it());
+        }
+        let (defaults, overrides) = (defaults.unwrap_or_default(), overrides.unwrap_or_default());
+        let prefix = overrides.get("prefix").or(defaults.get("prefix"));
+        let segments = prefix.into_iter().flat_map(|prefix| prefix.split('/')).filter(|it| !it.is_empty());
+        let prefix = segments.map(|it| percent_encoding::percent_decode_str(it).decode_utf8_lossy().into());
+        // It does not say its name. It lists no endpoints, and only echoes the bucket that was asked for, if any.
+        let echoed = overrides.get("prefix").map(|bucket| format!("s3://{bucket}"));
+        let is_seaweed = echoed.as_ref() == defaults.get("warehouse") && (echoed.is_some() || endpoints.is_none());
+        let has_views = endpoints.filter(|all| !all.is_empty()).map(|all| all.iter().any(|it| it.contains("/views")));
+        let key_lifetime = key_lifetime.as_deref().and_then(parse_duration);
+        Ok((Routes { prefix: prefix.collect(), has_views, is_seaweed, key_lifetime }, reply.date))
     }
 
     fn url<'a>(&self, segments: impl IntoIterator<Item = &'a str>, query: Query<'_>) -> Url {
@@ -320,11 +373,20 @@ impl Client {
 
     /// The library would follow a 301 or a 302 with a GET, whatever the request was. Only the catalog's own server is
     /// told who we are.
-    async fn send(&self, method: Method, mut url: Url, json: Option<Bytes>) -> Result<Reply, Unsettled> {
+    async fn send(
+        &self,
+        method: Method,
+        mut url: Url,
+        json: Option<Bytes>,
+        key: Option<&str>,
+    ) -> Result<Reply, Unsettled> {
         for _ in 0..=MOST_REDIRECTS {
             let mut request = self.http.request(method.clone(), url.clone());
             if self.asks_for_credentials {
                 request = request.header("x-iceberg-access-delegation", "vended-credentials");
+            }
+            if let Some(key) = key {
+                request = request.header("idempotency-key", key);
             }
             if let Some(json) = json.clone() {
                 request = request.header(CONTENT_TYPE, "application/json").body(json);
@@ -349,8 +411,13 @@ impl Client {
             match response.headers().get(LOCATION).and_then(|to| url.join(to.to_str().ok()?).ok()) {
                 Some(to) if is_moved => url = to,
                 _ => {
+                    let date = response
+                        .headers()
+                        .get(DATE)
+                        .and_then(|it| DateTime::parse_from_rfc2822(it.to_str().ok()?).ok());
+                    let date = date.and_then(|it| it.timestamp().try_into().ok()).map(Duration::from_secs);
                     let body = response.bytes().await.map_err(|it| Unsettled::InDoubt(self.unavailable(it)))?;
-                    return Ok(Reply { status, body });
+                    return Ok(Reply { status, body, date });
                 }
             }
         }

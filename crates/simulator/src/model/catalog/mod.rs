@@ -2,6 +2,7 @@
 //!
 //! It checks the conditions that the protocol has and no others, and it records what the write's requests really did.
 
+mod keys;
 mod rivals;
 mod rows;
 
@@ -13,6 +14,7 @@ use holdfast_commit::{
 };
 use holdfast_protocol::{ErrorCode, QueryError, Segment};
 
+pub use self::keys::Keys;
 use self::rows::Rows;
 use crate::random::Random;
 
@@ -32,6 +34,8 @@ pub struct Catalog {
     serial: i64,
     /// Whether it refuses a view's version for its guard, as servers built on Iceberg's Java library do.
     heeds_guards: bool,
+    /// Present if it has idempotency keys.
+    pub keys: Option<Keys>,
     /// The last version of the relation that the statement means, if that was dropped without a purge.
     pub remains: Option<u32>,
     pub truth: Truth,
@@ -58,6 +62,10 @@ pub struct Truth {
     pub is_forgotten: bool,
     /// Whether a rival has made the very change that the statement asks for, and left no mark.
     pub was_matched: bool,
+    /// Whether the catalog has forgotten its idempotency keys.
+    pub have_keys_expired: bool,
+    /// Whether the catalog has said that it failed at a request.
+    pub was_broken: bool,
     /// Whether a request that makes the change has been sent.
     pub was_asked: bool,
     pub was_denied: bool,
@@ -77,8 +85,11 @@ pub struct Truth {
 #[derive(Clone, Debug)]
 pub struct Message {
     pub request: Request,
+    pub key: Option<String>,
     /// Whether it is a gateway's copy of one that the catalog has dealt with.
     pub is_replay: bool,
+    /// Whether the catalog has denied or throttled it, and so has not recorded its key.
+    pub was_turned_away: bool,
     /// Where `main` was in the table that the sender saw last.
     pub main: Option<i64>,
     /// The write's files. `None` for a snapshot that only moves `main`.
@@ -173,6 +184,7 @@ impl Default for Catalog {
             relations: [(place("t"), Entry::new(Kind::Table, MEANT))].into(),
             serial: 0,
             heeds_guards: true,
+            keys: None,
             remains: None,
             truth: Truth::default(),
         }
@@ -206,6 +218,7 @@ impl Catalog {
             }
         };
         catalog.statement.change = change;
+        catalog.keys = random.chance(0.5).then(Keys::default);
         catalog.relations = relation.map(|it| (place("t"), it)).into_iter().collect();
         catalog
     }
@@ -220,6 +233,7 @@ impl Catalog {
         table.rows.iter_mut().for_each(Rows::read_again);
         catalog.statement.change = Change::Snapshot { uuid: MEANT.to_owned(), planned_on: table.history.version() };
         catalog.relations.insert(place("t"), table);
+        catalog.keys = random.chance(0.5).then(Keys::default);
         (0..random.within(0..4)).for_each(|_| catalog.append_as_rival(random));
         catalog
     }
@@ -319,8 +333,22 @@ impl Catalog {
         }
     }
 
-    /// Carries out one of the statement's requests.
+    /// Whether its keys can settle every doubt about a request, once that is repeated.
+    pub fn keeps_keys(&self) -> bool {
+        self.keys.is_some() && !self.truth.have_keys_expired
+    }
+
+    /// Answers one of the statement's requests.
     pub fn receive(&mut self, message: &Message) -> Answer {
+        let recorded = self.keys.as_ref().zip(message.key.as_ref()).and_then(|(keys, key)| keys.answers.get(key));
+        let answer = recorded.cloned().unwrap_or_else(|| self.carry_out(message));
+        if let Some((keys, key)) = self.keys.as_mut().zip(message.key.clone()) {
+            keys.answers.insert(key, answer.clone());
+        }
+        answer
+    }
+
+    fn carry_out(&mut self, message: &Message) -> Answer {
         let displaced = self.truth.displaced.clone();
         let (answer, is_the_change) = match self.apply(message) {
             Ok(outcome) => outcome,
@@ -329,7 +357,7 @@ impl Catalog {
         self.truth.was_replayed |= message.is_replay && is_the_change;
         // This leaves out journal/bugs/writes-07-late-rename.md and writes-33-late-views-and-schemas.md: what the replay
         // itself has done, and no more.
-        if message.is_replay && self.lacks_condition() {
+        if message.is_replay && self.lacks_condition() && (!self.keeps_keys() || message.was_turned_away) {
             self.truth.displaced = displaced;
         } else if is_the_change {
             self.truth.effects.extend(message.files.clone());

@@ -77,7 +77,8 @@ impl<'a> Driver<'a> {
 
     /// A catalog that is silent may be so for this coordinator alone. A look then ends the try, if a peer can have a go.
     pub async fn carry_out(&mut self, call: Call) -> Result<Reply> {
-        let is_plain_look = matches!(call, Call::Load(..) | Call::KindAt(_) | Call::LoadNamespace(_));
+        let is_plain_look =
+            matches!(call, Call::Load(..) | Call::KindAt(_) | Call::LoadNamespace(_) | Call::ReadKeyClock);
         if !is_plain_look || !self.commit.fence.may_pass_on() {
             return self.carry_out_patiently(call).await;
         }
@@ -125,7 +126,9 @@ impl<'a> Driver<'a> {
             Call::IsOnAnotherDisk => self.is_on_another_disk().await.map(Reply::Flag),
             Call::Build(Content::Rows) => self.build_rows().await.map(done),
             Call::Build(Content::Empty) => self.build_empty().await.map(done),
-            Call::Send(request) => self.send(request).await.map(Reply::Answer),
+            Call::Send(request, key) => self.send(request, key).await.map(Reply::Answer),
+            Call::NewKey => catalog.client.new_key().await.map(Reply::Key),
+            Call::ReadKeyClock => catalog.client.key_clock().await.map(Reply::KeyClock),
             Call::Tidy { note, has_strays } => self.tidy(&note, has_strays).await.map(done),
             Call::CheckOwner => self.check_owner().await.map(done),
             Call::Record(note) => fence.note(note.encode()?.into()).await.map(done),
@@ -298,8 +301,8 @@ impl<'a> Driver<'a> {
         Ok(())
     }
 
-    async fn send(&mut self, request: Request) -> Result<Answer> {
-        let (client, encoded) = (&self.catalog.client, self.encode(&request)?);
+    async fn send(&mut self, request: Request, key: Option<String>) -> Result<Answer> {
+        let (client, encoded) = (&self.catalog.client, client::Request { key, ..self.encode(&request)? });
         let reply = tokio::select! {
             // A coordinator that wakes from a pause must see the timeout before it sends any more of the request.
             biased;
