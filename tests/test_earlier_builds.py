@@ -14,6 +14,7 @@ from harness import Client, Cluster, QueryFailed, paths, wait_until
 from harness.earlier_builds import (
     ARCHIVES,
     FOLDER,
+    changed_tables,
     exclusive_folder,
     has_swept_for_archive,
     json_pages,
@@ -23,11 +24,13 @@ from harness.earlier_builds import (
     unpack,
 )
 from harness.services.etcd import Etcd
+from harness.services.iceberg_rest import IcebergRest
+from harness.services.s3 import S3
 
 # All cases need the same folder, so more processes would only wait for its lock.
 pytestmark = pytest.mark.xdist_group("earlier-builds")
 
-RELEASES = ["6e38e5b", "30fea0d4", "8a86cb85"]
+RELEASES = ["6e38e5b", "30fea0d4", "8a86cb85", "e79e07d1"]
 SETTINGS = {"retention_seconds": 50 * 365 * 86_400, "version_wait_seconds": 1, "sweep_seconds": 1}
 
 
@@ -77,8 +80,8 @@ def check_rows(client: Client, answers: dict) -> None:
             assert json_rows(client, sql) == rows, sql
 
 
-def contents(client: Client, table: str) -> Counter:
-    return Counter(map(repr, json_rows(client, f"SELECT * FROM {table}")))
+def contents(client: Client, table: str, catalog: str = "local") -> Counter:
+    return Counter(map(repr, json_rows(client, f"SELECT * FROM {table}", catalog)))
 
 
 def retired_keys(etcd: Etcd | None) -> list[str]:
@@ -122,3 +125,45 @@ def test_what_an_earlier_build_has_stored_opens_whole(release, ledger, tmp_path)
             check_writes_in_flight(client, answers)
             for table, rows in before.items():
                 assert contents(client, table) == rows + rows, table
+
+
+def check_changed_tables_in_flight(client: Client, answers: dict) -> None:
+    """The commit that REST has made is found. Each `DELETE` takes effect if and only if it is complete."""
+    states = {sent["id"]: client.wait_ended(client.submit(**sent)["id"]) for sent in answers["in_flight"]}
+    assert client.result("applied").rows == [(1,)]
+    for catalog in changed_tables.CATALOGS:
+        status = states[f"delete-{catalog}"]
+        assert status["state"] == "complete" or status["error"]["code"] == "VERSION_GONE", status
+        expected = [["applied"]] * (catalog == "rest") + [["deleted"]] * (status["state"] != "complete") + [["stays"]]
+        assert json_rows(client, "SELECT query FROM in_flight ORDER BY 1", catalog) == expected
+        assert changed_tables.answer(client, "TABLE dropped", catalog) == "TABLE_NOT_FOUND"
+
+
+@pytest.mark.parametrize("release", RELEASES[3:])
+def test_the_tables_that_an_earlier_build_has_changed_open_whole(release, tmp_path):
+    with exclusive_folder(), contextlib.ExitStack() as stack:
+        stack.callback(shutil.copytree, FOLDER, tmp_path / "dir")
+        answers = unpack(ARCHIVES / f"{release}-changed.tar.xz", None)
+        s3, rest = stack.enter_context(S3(tmp_path / "s3")), stack.enter_context(IcebergRest(FOLDER / "rest"))
+        s3.upload(changed_tables.OBJECTS, changed_tables.PREFIX)
+        tables = [(table, catalog) for table in answers["tables"] for catalog in changed_tables.CATALOGS]
+
+        with changed_tables.start(paths.BINARY, s3, rest.url, coordinators=1, **SETTINGS) as (_, root, bob):
+            check_changed_tables_in_flight(root, answers)
+            for client, rows in ((bob, answers["rows_of_bob"]), (root, answers["rows"])):
+                for catalog, expected in rows.items():
+                    assert {sql: changed_tables.answer(client, sql, catalog) for sql in expected} == expected
+            before = {it: contents(root, *it) for it in tables}
+            # These read the earlier build's deletes, and then delete all files that they take for garbage.
+            for table, catalog in tables:
+                for sql in (
+                    f"UPDATE {table} SET id = id WHERE id = 1",
+                    f"ALTER TABLE {table} EXECUTE optimize",
+                    f"ALTER TABLE {table} EXECUTE expire_snapshots(retention_threshold => '0s')",
+                ):
+                    json_rows(root, sql, catalog)
+
+        with changed_tables.start(paths.BINARY, s3, rest.url, coordinators=1, **SETTINGS) as (_, root, bob):
+            assert {it: contents(root, *it) for it in tables} == before
+            for catalog, expected in answers["rows_of_bob"].items():
+                assert {sql: changed_tables.answer(bob, sql, catalog) for sql in expected} == expected

@@ -60,9 +60,9 @@ def json_pages(client: Client, query: str) -> list[dict[str, Any]]:
     return pages
 
 
-def json_rows(client: Client, sql: str) -> list[list[Any]]:
+def json_rows(client: Client, sql: str, catalog: str = "local") -> list[list[Any]]:
     """Runs a statement in the schema that has the archive's tables, and returns its rows."""
-    query = client.submit(sql, catalog="local", schema="shop")["id"]
+    query = client.submit(sql, catalog=catalog, schema="shop")["id"]
     return [row for page in json_pages(client, query) for row in page["rows"]]
 
 
@@ -73,9 +73,10 @@ def pack(archive: Path, etcd: Etcd | None) -> None:
         pairs = _call(etcd, "range", {"key": "AA==", "range_end": "AA=="})["kvs"]
         ETCD_KEYS.write_text(json.dumps([{"key": it["key"], "value": it.get("value", "")} for it in pairs]))
     with tarfile.open(archive, "w:xz") as tar:
-        for name in ("ledger", "store", "tables", "warehouse", ANSWERS.name, ETCD_KEYS.name):
+        for name in ("ledger", "store", "tables", "warehouse", "bucket", "rest", ANSWERS.name, ETCD_KEYS.name):
             if (FOLDER / name).exists():
                 tar.add(FOLDER / name, name, filter=_anonymous)
+    print(f"{archive}: {archive.stat().st_size} bytes")
 
 
 def unpack(archive: Path, etcd: Etcd | None) -> dict[str, Any]:

@@ -3,6 +3,7 @@
     python -m harness.earlier_builds BINARY NAME
 
 This writes NAME-folder.tar.xz and NAME-etcd.tar.xz, one for each kind of ledger, to tests/earlier_builds.
+NAME-changed.tar.xz has what `changed_tables.py` describes.
 """
 
 import argparse
@@ -17,7 +18,7 @@ from typing import Any
 
 from .. import Client, Up, wait_until
 from ..services.etcd import Etcd
-from . import ANSWERS, ARCHIVES, FOLDER, exclusive_folder, json_pages, json_rows, pack, start
+from . import ANSWERS, ARCHIVES, FOLDER, changed_tables, exclusive_folder, json_pages, json_rows, pack, start
 
 WAREHOUSE_LOG = FOLDER / "warehouse/_catalog"
 ORDERS = """
@@ -158,7 +159,6 @@ def make_archive(binary: Path, archive: Path, etcd: Etcd | None) -> None:
         up.kill_all()
     ANSWERS.write_text(json.dumps(answers))
     pack(archive, etcd)
-    print(f"{archive}: {archive.stat().st_size} bytes")
 
 
 def main() -> None:
@@ -171,6 +171,8 @@ def main() -> None:
         make_archive(binary, ARCHIVES / f"{arguments.name}-folder.tar.xz", None)
     with exclusive_folder(), Etcd(FOLDER / "etcd", members=1) as etcd:
         make_archive(binary, ARCHIVES / f"{arguments.name}-etcd.tar.xz", etcd)
+    with exclusive_folder():
+        changed_tables.make_archive(binary, ARCHIVES / f"{arguments.name}-changed.tar.xz")
 
 
 if __name__ == "__main__":

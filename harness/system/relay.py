@@ -12,13 +12,13 @@ from typing import Self
 class Relay:
     """Connect to `endpoint` in place of `target`. Each reply is `delay` seconds late, and nothing passes while held."""
 
-    def __init__(self, target: str):
+    def __init__(self, target: str, address: tuple[str, int] = ("127.0.0.1", 0)):
         host, port = target.split(":")
         self._target = (host, int(port))
-        self._listener = socket.create_server(("127.0.0.1", 0))
+        self._listener = socket.create_server(address)
         self._sockets = [self._listener]
         self._flowing = threading.Event()
-        self.endpoint = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        self.endpoint = f"{address[0]}:{self._listener.getsockname()[1]}"
         self.delay = 0.0
         # Each runs once, before the first request that has those bytes goes on.
         self.before: dict[bytes, Callable[[], object]] = {}
