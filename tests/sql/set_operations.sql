@@ -65,3 +65,20 @@ SELECT v, count(*) FROM t GROUP BY v;
 --> varchar(4), bigint | [["root", 1], ["node", 1], ["leaf", 1]]
 WITH RECURSIVE t(n, v) AS (SELECT 1, 0 UNION ALL SELECT n + 1, coalesce(n, 0) FROM t WHERE n < 3) SELECT v FROM t UNION ALL SELECT 7;
 --> integer | [[0], [1], [2], [7]]
+
+-- Rows that differ only by which column is NULL, or is true, have one hash in DataFusion.
+WITH RECURSIVE r(a, b, c) AS (VALUES (1, NULL, 2), (1, 2, NULL), (3, 4, 5), (1, 2, NULL), (6, 7, 8) UNION SELECT a, b, c FROM r WHERE a < 0)
+SELECT count(*) FROM r; --> bigint | [[4]]
+WITH RECURSIVE r(a, b, c) AS (VALUES (1e0, NULL, 'x'), (1e0, 'x', NULL), (3e0, 'y', 'z'), (6e0, 'y', 'z') UNION SELECT a, c, b FROM r)
+SELECT count(*) FROM r; --> extension bigint | [[6]]
+WITH RECURSIVE legs(origin, depot, cold, risky) AS (
+    VALUES (1, 2, true, false), (1, 2, false, true), (1, 3, true, true), (3, 4, true, true), (4, 5, false, false)),
+reached(depot, cold, risky) AS (
+    SELECT depot, cold, risky FROM legs WHERE origin = 1
+    UNION SELECT l.depot, r.cold AND l.cold, r.risky AND l.risky FROM reached r JOIN legs l ON l.origin = r.depot)
+SELECT DISTINCT depot FROM reached; --> integer | [[2], [3], [4], [5]]
+WITH RECURSIVE r(n) AS (VALUES 0 UNION SELECT n + m FROM r, (
+    WITH RECURSIVE s(m) AS (VALUES 0 UNION SELECT 1 - m FROM s) TABLE s) WHERE n < 3)
+SELECT count(*) FROM r; --> extension bigint | [[4]]
+WITH RECURSIVE r(a) AS (VALUES ARRAY[1, NULL], ARRAY[NULL, 1], ARRAY[2, 3] UNION SELECT reverse(a) FROM r)
+SELECT count(*) FROM r; --> extension bigint | [[4]]

@@ -9,13 +9,13 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::physical_planning_context::{ScalarSubqueryResults, SubqueryIndex};
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
-use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::work_table::WorkTableExec;
@@ -36,7 +36,7 @@ use super::stand_in::{take_over, with_inputs, yielding};
 use super::subquery_filter::push_into_scan;
 use super::union::ConcatExec;
 use super::{
-    DECODING, Input, TaskCounters, TaskEnv, aggregate, asof_join, band_join, join, leaf, range_partition,
+    DECODING, Input, TaskCounters, TaskEnv, aggregate, asof_join, band_join, join, leaf, range_partition, recursion,
     runtime_filter, sort, top_n, window,
 };
 
@@ -142,7 +142,7 @@ impl Assembler {
         // Dynamic filters skip some of the rows that a join or a top-k in this same task would drop. That would leave
         // parts of groups, so groupings are taken over first: no filter passes a stand-in.
         let plan = take_over(plan.transform_down(fuse_aggregates).data()?, &[aggregate::stand_in])?;
-        let plan = match plan.exists(|operator| Ok(has_nested_key(operator)))? {
+        let plan = match plan.exists(|operator| Ok(has_unsound_dynamic_filter(operator)))? {
             true => plan,
             false => FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?,
         };
@@ -217,8 +217,7 @@ impl Assembler {
                 Action::Recursive { name, distinct, schema } => {
                     let (seed, step) =
                         (self.operator(&operator.inputs[0]).await?, self.operator(&operator.inputs[1]).await?);
-                    Ok(Arc::new(RecursiveQueryExec::try_new(name.clone(), schema.decode()?, seed, step, *distinct)?)
-                        as Exec)
+                    recursion::of(name, schema.decode()?, seed, step, *distinct)
                 }
                 Action::WorkTable { name, schema, projection } => {
                     Ok(Arc::new(WorkTableExec::new(name.clone(), schema.decode()?, Some(projection.clone()))?) as Exec)
@@ -323,13 +322,14 @@ fn opaque(input: Exec) -> Exec {
     Arc::new(ConcatExec::new(input.schema(), vec![input]))
 }
 
-/// The bounds of a dynamic filter on rows or lists are found in one order and tested in another, if those hold NULLs.
-fn has_nested_key(operator: &Exec) -> bool {
+/// The bounds of a dynamic filter on rows or lists are found in one order and tested in another, if those hold NULLs. And
+/// one on computed keys may be pushed down to the wrong columns, which is why the planner gives joins and top-ks none.
+fn has_unsound_dynamic_filter(operator: &Exec) -> bool {
     let is_nested = |key: &Expr| key.data_type(&operator.children()[0].schema()).is_ok_and(|is| is.is_nested());
     let join = operator.downcast_ref::<HashJoinExec>();
-    let sort = operator.downcast_ref::<SortExec>();
-    join.is_some_and(|join| join.on().iter().any(|(key, _)| is_nested(key)))
-        || sort.is_some_and(|sort| sort.expr().iter().any(|key| is_nested(&key.expr)))
+    let top = operator.downcast_ref::<SortExec>().filter(|sort| sort.fetch().is_some());
+    join.is_some_and(|join| join.on().iter().any(|(left, right)| is_nested(left) || !right.is::<Column>()))
+        || top.is_some_and(|top| top.expr().iter().any(|key| is_nested(&key.expr) || !key.expr.is::<Column>()))
 }
 
 /// A final aggregate straight above its partial one needs only one table. Grouping sets are better left in two.

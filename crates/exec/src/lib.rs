@@ -18,6 +18,7 @@ mod leaf;
 mod manifests;
 mod profiler;
 mod range_partition;
+mod recursion;
 mod reuse;
 mod runtime_filter;
 mod sort;

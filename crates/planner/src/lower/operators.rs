@@ -89,20 +89,35 @@ impl Lowering {
         inputs: Vec<NodeIndex>,
         position: Position,
     ) -> Result<NodeIndex> {
-        match sort.fetch() {
-            Some(rows) => {
-                let shrink = Shrink::First(rows as u64);
-                let local = Draft::encoding(operator, inputs, |template| Kind::Partial(template, shrink))?;
-                let local = self.add(operator, local.labelled("top"))?;
-                self.add(operator, in_one_task(operator, vec![local])?.order_dependent(true).labelled("top"))
-            }
-            None if position == Position::Result => self.order(sort, inputs),
-            None => self.add(operator, in_one_task(operator, inputs)?.labelled("sort")),
+        if sort.fetch().is_none() && position != Position::Result {
+            return self.add(operator, in_one_task(operator, inputs)?.labelled("sort"));
         }
+        self.by_columns(sort, inputs, |this, sorted, keys, inputs| {
+            let Some(rows) = sort.fetch() else {
+                let order = Draft::encoding(sorted, inputs, |template| Kind::Order { template, keys })?;
+                return this.add(sorted, order.labelled("sort"));
+            };
+            let local =
+                Draft::encoding(sorted, inputs, |template| Kind::Partial(template, Shrink::First(rows as u64)))?;
+            let local = this.add(sorted, local.labelled("top"))?;
+            this.add(sorted, in_one_task(sorted, vec![local])?.order_dependent(true).labelled("top"))
+        })
     }
 
-    /// Rows are routed by columns, so keys that are expressions are computed first and dropped afterwards.
-    fn order(&mut self, sort: &SortExec, mut inputs: Vec<NodeIndex>) -> Result<NodeIndex> {
+    /// Has `lower` add the same sort by plain columns. Keys that are expressions are computed before it, and dropped after.
+    ///
+    /// - Rows are routed by columns.
+    /// - A top N tests its keys against its threshold, and sorts by them in each task and again at the end. A random key
+    ///   must be drawn only once for all that.
+    /// - To push a threshold down, DataFusion swaps each key in it for that key's form further down, from the leaves up.
+    ///   With the keys `a - b` and `a` it would swap the inner `a`, no longer know `a - b`, and leave `b` at a position
+    ///   that is now another column's. No column is a part of another.
+    fn by_columns(
+        &mut self,
+        sort: &SortExec,
+        mut inputs: Vec<NodeIndex>,
+        lower: impl FnOnce(&mut Self, &Exec, Vec<SortKey>, Vec<NodeIndex>) -> Result<NodeIndex>,
+    ) -> Result<NodeIndex> {
         let width = sort.schema().fields().len();
         let mut columns = columns_of(sort.input());
         let mut keys = Vec::new();
@@ -124,9 +139,8 @@ impl Lowering {
         let ordering =
             ordering.map(|(key, old)| PhysicalSortExpr::new(Arc::clone(&columns[key.column].0), old.options));
         let ordering = LexOrdering::new(ordering).ok_or_else(|| internal_datafusion_err!("a sort has no keys"))?;
-        let sorted: Exec = Arc::new(SortExec::new(ordering, input));
-        let order = Draft::encoding(&sorted, inputs, |template| Kind::Order { template, keys })?;
-        let node = self.add(&sorted, order.labelled("sort"))?;
+        let sorted: Exec = Arc::new(SortExec::new(ordering, input).with_fetch(sort.fetch()));
+        let node = lower(self, &sorted, keys, inputs)?;
         if !computes_keys {
             return Ok(node);
         }

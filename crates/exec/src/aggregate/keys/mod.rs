@@ -19,7 +19,7 @@ use packed::{Packed, lanes};
 use strings::Strings;
 
 pub trait Keys: Send {
-    /// Sets `groups` to the group of each row. New groups take the next numbers.
+    /// Sets `groups` to the group of each row. New groups take the next numbers, though not always in the order of their rows.
     fn intern(&mut self, columns: &[ArrayRef], rows: usize, groups: &mut Vec<usize>) -> Result<()>;
     fn len(&self) -> usize;
     fn bytes(&self) -> usize;
