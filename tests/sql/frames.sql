@@ -109,3 +109,16 @@ FROM (VALUES TIMESTAMP '2024-11-03 00:10:00 America/New_York',
 SELECT count(*) OVER (ORDER BY a RANGE INTERVAL '1' MONTH PRECEDING)
 FROM (VALUES TIMESTAMP '2024-02-29 12:00', TIMESTAMP '2024-03-30 23:00', TIMESTAMP '2024-03-31 01:00') t(a) ORDER BY a;
 --> bigint | [[1], [1], [3]]
+
+-- An infinite offset reaches every number on its side, also from the other infinity.
+SELECT count(*) OVER (ORDER BY a RANGE BETWEEN CURRENT ROW AND infinity() FOLLOWING),
+    count(*) OVER (ORDER BY a DESC RANGE BETWEEN infinity() PRECEDING AND CURRENT ROW)
+FROM (VALUES -infinity(), 0e0, 1e0, infinity()) t(a) ORDER BY a;
+--> bigint, bigint | [[4, 4], [3, 3], [2, 2], [1, 1]]
+SELECT count(*) OVER (ORDER BY a RANGE BETWEEN infinity() PRECEDING AND infinity() FOLLOWING),
+    count(*) OVER (ORDER BY a DESC RANGE BETWEEN reach PRECEDING AND reach FOLLOWING EXCLUDE GROUP),
+    count(*) OVER (ORDER BY CAST(a AS real) RANGE BETWEEN CURRENT ROW AND CAST(reach AS real) FOLLOWING)
+FROM (VALUES -infinity(), 0e0, infinity(), nan(), NULL) t(a), (VALUES infinity()) u(reach) ORDER BY a;
+--> extension bigint, bigint, bigint | [[3, 2, 3], [3, 2, 2], [3, 2, 1], [1, 0, 1], [1, 0, 1]]
+SELECT count(*) OVER (ORDER BY a RANGE BETWEEN reach PRECEDING AND CURRENT ROW) FROM (VALUES (0e0, 1e0), (1e0, nan())) t(a, reach);
+--> extension fails INVALID_VALUE: NaN

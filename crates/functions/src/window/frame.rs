@@ -2,11 +2,12 @@
 
 use std::cmp::Ordering;
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
-use arrow::compute::SortOptions;
-use arrow::compute::kernels::cmp;
-use arrow::datatypes::Int64Type;
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array};
+use arrow::compute::kernels::{cmp, zip::zip};
+use arrow::compute::{SortOptions, and_not, cast};
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::common::{Result, ScalarValue};
 use serde::{Deserialize, Serialize};
 
@@ -130,16 +131,40 @@ impl Frame {
             }
             (_, Units::Range) => {
                 let beyond = [Ordering::Equal, Ordering::Greater][side];
-                pages.search((KEY, current.order), current.limits[side], beyond, partitions)
+                let goes_down = (bound == Bound::Preceding) != current.order.descending;
+                let limits =
+                    without_undefined_sums(current.limits[side], goes_down, || pages.take(KEY, rows.map(Some)))?;
+                pages.search((KEY, current.order), &limits, beyond, partitions)
             }
         }
     }
 }
 
+/// An infinite offset reaches the infinity on its side from every number. From the other infinity their sum is NaN, though.
+fn without_undefined_sums(
+    limits: &ArrayRef,
+    goes_down: bool,
+    keys: impl FnOnce() -> Result<ArrayRef>,
+) -> Result<ArrayRef> {
+    let Some(undefined) = nans(limits)? else { return Ok(Arc::clone(limits)) };
+    let of_numbers = nans(&keys()?)?.map_or_else(|| Ok(undefined.clone()), |keys| and_not(&undefined, &keys))?;
+    let infinity = ScalarValue::from(if goes_down { f64::NEG_INFINITY } else { f64::INFINITY });
+    Ok(zip(&of_numbers, &infinity.cast_to(limits.data_type())?.to_scalar()?, limits)?)
+}
+
+/// Which of the values are NaN, if any is.
+fn nans(values: &ArrayRef) -> Result<Option<BooleanArray>> {
+    if !values.data_type().is_floating() {
+        return Ok(None);
+    }
+    let values = cast(values, &DataType::Float64)?;
+    Ok(Some(BooleanArray::from_unary(values.as_primitive::<Float64Type>(), f64::is_nan)).filter(BooleanArray::has_true))
+}
+
 fn check_offsets(offsets: &ArrayRef) -> Result<()> {
     let zero = ScalarValue::new_zero(offsets.data_type())?.to_scalar()?;
-    if offsets.logical_null_count() > 0 || cmp::lt(offsets, &zero)?.has_true() {
-        return Err(invalid_value("the offset of a frame must be neither NULL nor negative"));
+    if offsets.logical_null_count() > 0 || nans(offsets)?.is_some() || cmp::lt(offsets, &zero)?.has_true() {
+        return Err(invalid_value("the offset of a frame must be neither NULL nor negative, nor NaN"));
     }
     Ok(())
 }
