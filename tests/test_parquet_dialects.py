@@ -4,6 +4,8 @@ import subprocess
 import sys
 
 import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness.known_issues import outcome
@@ -50,3 +52,14 @@ def test_a_footers_field_of_another_type_is_skipped(client, tables):
     file.chunk()[9] = file.chunk()[15]
     (tables / "t/1.parquet").write_bytes(bytes(file))
     assert outcome(client, "TABLE t") == "CORRUPT_FILE"
+
+
+def test_a_required_struct_may_be_in_a_null_element(client, tables):
+    inner = pa.struct([pa.field("x", pa.int32(), nullable=False)])
+    outer = pa.struct([pa.field("i", inner, nullable=False)])
+    lists = [[{"i": {"x": 1}}, None, {"i": {"x": 3}}], None, []]
+    maps = [[("a", None), ("b", {"i": {"x": 2}})], [], None]
+    rows = {"id": [1, 2, 3], "l": pa.array(lists, pa.list_(outer)), "m": pa.array(maps, pa.map_(pa.string(), outer))}
+    pq.write_table(pa.table(rows), tables / "t/0.parquet")
+    assert outcome(client, "SELECT l FROM t ORDER BY id") == [(it,) for it in lists]
+    assert outcome(client, "SELECT m['a'].i.x, m['b'].i.x FROM t WHERE id = 1") == [(None, 2)]

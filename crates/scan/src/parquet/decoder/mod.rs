@@ -13,6 +13,7 @@ mod hybrid;
 mod numbers;
 mod page;
 mod picker;
+mod required_structs;
 mod snappy;
 mod source;
 #[cfg(test)]

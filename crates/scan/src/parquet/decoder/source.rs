@@ -17,7 +17,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 
 use super::ahead::PagesAhead;
 use super::page::plain_page;
-use super::{snappy, wide_deltas};
+use super::{required_structs, snappy, wide_deltas};
 use crate::parquet::chunks::Chunks;
 use crate::parquet::dropped_parts::are_whole_microseconds;
 
@@ -132,7 +132,7 @@ impl Source {
         let batch = decoder.next().transpose()?.filter(|batch| batch.num_rows() == rows);
         let batch =
             batch.ok_or_else(|| ParquetError::General("a column has not as many rows as the footer says".into()))?;
-        Ok(self.field.values_in(batch.column(0))?)
+        Ok(self.field.values_in(&required_structs::masked(batch.column(0))?)?)
     }
 }
 
