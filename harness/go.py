@@ -1,23 +1,51 @@
-"""Programs that come as Go modules, built by the compiler that the tests of Trino's Go client use."""
+"""Programs that come as Go modules, built by the compiler that the tests of Trino's Go client use.
 
+python -m harness.go NAME... links them beside this Python, where `paths.tool` finds them.
+"""
+
+import os
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 from .paths import CACHE, build_once
 from .trino import tools
 
+# The Helm chart ships this version too.
+ETCD_VERSION = "v3.6.18"
 MODULES = {
     "helm": "helm.sh/helm/v4/cmd/helm@v4.3.2",
     "actionlint": "github.com/rhysd/actionlint/cmd/actionlint@v1.7.12",
     "fake-gcs-server": "github.com/fsouza/fake-gcs-server@v1.56.1",
+    "etcd": f"go.etcd.io/etcd/server/v3@{ETCD_VERSION}",
+    "etcdctl": f"go.etcd.io/etcd/etcdctl/v3@{ETCD_VERSION}",
+    "etcdutl": f"go.etcd.io/etcd/etcdutl/v3@{ETCD_VERSION}",
 }
 
 
 def program(name: str) -> Path:
-    def build(folder: Path) -> None:
-        env = tools.environment(tools.install()) | {"GOBIN": str(folder)}
-        go = [sys.executable, "-S", "-c", "import go; go.main()"]
-        subprocess.run([*go, "install", "-ldflags=-s", MODULES[name]], env=env, check=True)
+    package, _, version = MODULES[name].partition("@")
 
-    return build_once(CACHE / f"{name}-{MODULES[name].partition('@')[2]}", build) / name
+    def build(folder: Path) -> None:
+        env = tools.environment(tools.install())
+        # `go install` refuses modules that replace others, as etcd's do. So each is built as an empty one's dependency.
+        steps = (
+            ["mod", "init", "tool"],
+            ["get", MODULES[name]],
+            ["build", "-ldflags=-s", "-o", f"{folder}/{name}", package],
+        )
+        with tempfile.TemporaryDirectory() as module:
+            for words in steps:
+                go = [sys.executable, "-S", "-c", "import go; go.main()", *words]
+                subprocess.run(go, cwd=module, env=env, check=True)
+
+    return build_once(CACHE / f"{name}-{version}", build) / name
+
+
+if __name__ == "__main__":
+    for name in sys.argv[1:]:
+        link = Path(sys.executable).with_name(name)
+        if link.resolve() != program(name).resolve():
+            link.unlink(missing_ok=True)
+            link.symlink_to(os.path.relpath(program(name).resolve(), link.parent.resolve()))

@@ -92,7 +92,7 @@ class Scene:
                 (file := folder / "store" / name).parent.mkdir(parents=True, exist_ok=True)
                 file.write_bytes(data)
         for words in ["get", "/holdfast/cluster/id"], ["snapshot", "save", str(folder / "etcd.db")]:
-            etcdctl(f"--endpoints={self.etcd.members[0].endpoint}", *words)
+            run_tool("etcdctl", f"--endpoints={self.etcd.members[0].endpoint}", *words)
 
     def restore(self, folder: Path) -> None:
         for node in self.cluster.nodes:
@@ -106,7 +106,7 @@ class Scene:
             shutil.rmtree(member.data_dir)
             own = [f"--name={member.name}", f"--data-dir={member.data_dir}"]
             urls = [f"--initial-cluster={peers}", f"--initial-advertise-peer-urls={member.peer_url}"]
-            etcdctl("snapshot", "restore", str(folder / "etcd.db"), *own, *urls)
+            run_tool("etcdutl", "snapshot", "restore", str(folder / "etcd.db"), *own, *urls)
         for member in self.etcd.members:
             self.etcd.restart(member)
         self.etcd.leader()
@@ -121,8 +121,8 @@ class Scene:
         wait_until(has_one_row_each, "one row of history for each query", interval=2)
 
 
-def etcdctl(*words: str) -> None:
-    subprocess.run([tool("etcdctl"), *words], check=True, capture_output=True)
+def run_tool(name: str, *words: str) -> None:
+    subprocess.run([tool(name), *words], check=True, capture_output=True)
 
 
 def run(scene: Scene, slow_ledger: str, starts: int, backup: Path) -> None:

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import os
 import resource
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -10,12 +9,12 @@ from pathlib import Path
 import duckdb
 import pytest
 
-from harness import Cluster, History, Oracle, tpc
+from harness import Cluster, History, Oracle, environment, tpc
 from harness.cluster.machines import SmallMachines
 from harness.cluster.security import Security
 from harness.services.etcd import Etcd
 from harness.services.iceberg_rest import IcebergRest
-from harness.services.s3 import S3, s3_env
+from harness.services.s3 import S3
 from harness.services.store_proxy import StoreProxy
 from harness.trino.server import small_trino
 from harness.workloads.load import Load, mixed_queries
@@ -86,11 +85,7 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Func
 
 
 def pytest_configure() -> None:
-    # No test depends on the caller's cloud settings. A node that is given no service has made-up keys, without which it
-    # would ask the cloud's metadata service, and an endpoint at which nobody listens.
-    for name in [name for name in os.environ if name.startswith(("AWS_", "AZURE_", "GOOGLE_"))]:
-        del os.environ[name]
-    os.environ.update(s3_env("http://127.0.0.1:9"))
+    environment.isolate()
     # Some tests open 800 connections, and a process keeps a socket for each port that its earlier tests have used.
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, 8192)), hard))

@@ -6,7 +6,7 @@ import time
 
 import requests
 
-from check.cluster.process import Process
+from check.cluster.process import Process, program
 from check.cluster.schedule import Fault
 from check.plan import Plan
 
@@ -22,7 +22,7 @@ class Member(Process):
         self._lost = plan.data / "disk-lost"
         self._replaced = plan.data / "replaced"
         command = [
-            "etcd",
+            program("etcd"),
             f"--name={machine}",
             "--data-dir=data",
             "--pre-vote",

@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
@@ -15,6 +16,11 @@ from check.journal import now
 
 # A crawling program stands still and runs by turns, too briefly to miss a heartbeat.
 CRAWL_SECONDS = (0.19, 0.01)
+
+
+def program(name: str) -> str:
+    """One that is installed beside this Python, or else on the PATH."""
+    return shutil.which(name, path=Path(sys.executable).parent) or name
 
 
 class Process:

@@ -1,17 +1,13 @@
 """The store machine: SeaweedFS, with each object on two of its three volume servers."""
 
-import shutil
-import sys
-from pathlib import Path
-
-from check.cluster.process import Process
+from check.cluster.process import Process, program
 from check.plan import VOLUME_SERVERS, Plan
 
 CREDENTIALS = {"AWS_ACCESS_KEY_ID": "check", "AWS_SECRET_ACCESS_KEY": "check"}
 
 
 def processes(plan: Plan) -> dict[str, Process]:
-    weed = shutil.which("weed") or str(Path(sys.executable).with_name("weed"))
+    weed = program("weed")
     master = f"-master=127.0.0.1:{plan.port('master')}"
     commands = {
         "master": [

@@ -96,7 +96,7 @@ workers:
     settings: {}
 
 etcd:
-  image: quay.io/coreos/etcd:v3.5.21
+  image: quay.io/coreos/etcd:v3.6.18
   replicas: 3
   diskGiB: 20
   storageClass: ""

@@ -7,7 +7,6 @@ wherever they occur, and so is 0.0.0.0 in a URL. Nothing else of a pod's command
 import contextlib
 import random
 import re
-import shutil
 import ssl
 import subprocess
 import urllib.request
@@ -101,4 +100,4 @@ class Pods:
             return re.sub("|".join(map(re.escape, places)), lambda match: str(places[match[0]]), word)
 
         program, *words = [*container.get("command", [str(paths.BINARY)]), *container.get("args", [])]
-        return [shutil.which(program), *map(translate, words)], env
+        return [paths.tool(program), *map(translate, words)], env

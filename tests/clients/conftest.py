@@ -35,13 +35,6 @@ KINDS = {
 }
 
 
-@pytest.fixture(autouse=True)
-def trust_the_test_authority(monkeypatch) -> None:
-    """`requests` lets these variables override the authority that Trino's client is told to trust."""
-    for name in ("REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE"):
-        monkeypatch.delenv(name, raising=False)
-
-
 @pytest.fixture(scope="session")
 def kinds() -> dict:
     return {name: value for name, (_, value) in KINDS.items()}
