@@ -1,5 +1,7 @@
 """The console's editor, in a real browser: one intention is one statement, and what it shows of one is true."""
 
+import re
+import time
 from collections.abc import Iterator
 from urllib.parse import urlsplit
 
@@ -203,19 +205,127 @@ def test_values_are_shown_as_the_coordinator_wrote_them(page, cluster):
     assert page.locator(".grid td").all_text_contents() == list(shown.values())
 
 
-def test_the_next_user_of_a_tab_finds_an_empty_editor(page, cluster_with_users, security):
-    def sign_in(user: str) -> None:
-        page.get_by_label("Token").fill(security.tokens[user])
-        page.keyboard.press("Enter")
+def sign_in(page: Page, token: str) -> None:
+    page.get_by_label("Token").fill(token)
+    page.keyboard.press("Enter")
 
-    page.goto(cluster_with_users().urls()[0] + "/#/editor")
-    sign_in("ann")
+
+def revoke(page: Page) -> None:
+    """The tab's token becomes one that belongs to no user, and the next request finds that out."""
+    page.evaluate("sessionStorage.setItem('token', 'revoked')")
+    page.get_by_role("link", name="Queries").click()
+
+
+@pytest.mark.parametrize("leave", [lambda page: button(page, "Sign out").click(), revoke], ids=["sign-out", "revoked"])
+def test_the_next_user_of_a_tab_finds_an_empty_editor(page, cluster_with_users, security, leave):
+    page.goto(cluster_with_users(workers=0).urls()[0] + "/#/editor")
+    sign_in(page, security.tokens["ann"])
     run(page, "SELECT 'a secret'")
-    expect(page.locator(".badge")).to_have_text("complete")
-    button(page, "Sign out").click()
-    sign_in("bob")
+    page.route("**/v1/queries/web-*", lambda it: it.abort() if it.request.method == "DELETE" else it.continue_())
+    button(page, "Cancel").click()
+    expect(page.get_by_role("alert")).to_contain_text("has not been delivered yet")
+    leave(page)
+    expect(page.get_by_label("Token")).to_be_visible()
+    assert page.get_by_role("alert").count() == 0
+
+    sign_in(page, security.tokens["bob"])
+    expect(page.locator("#user")).to_have_text("bob")
+    page.get_by_role("link", name="Editor").click()
     assert page.get_by_label("SQL").input_value() == ""
-    assert "secret" not in page.evaluate("JSON.stringify(sessionStorage)")
+    seen = page.evaluate("JSON.stringify(sessionStorage) + document.body.innerHTML")
+    assert "secret" not in seen and "web-" not in seen
+
+
+def test_a_user_whose_token_has_expired_finds_their_statement_again(page, cluster_with_users, security):
+    page.goto(cluster_with_users().urls()[0] + "/#/editor")
+    sign_in(page, security.tokens["ann"])
+    run(page, "SELECT 'mine'")
+    expect(page.locator(".badge")).to_have_text("complete")
+    revoke(page)
+    sign_in(page, security.tokens["ann"])
+    page.get_by_role("link", name="Editor").click()
+    expect(page.locator(".grid td")).to_have_text("mine")
+    assert page.get_by_label("SQL").input_value() == "SELECT 'mine'"
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_the_question_about_a_live_write_follows_its_end(page, cluster, is_cancelled):
+    cluster.workers[0].kill()
+    run(page, INSERT)
+    expect(button(page, "Cancel")).to_be_visible()
+    button(page, "Run").click()
+    expect(page.locator("main .banner")).to_contain_text("goes on unless you cancel it")
+    button(page, "Cancel").click() if is_cancelled else cluster.add_worker()
+    expect(page.locator(".badge")).to_have_text("cancelled" if is_cancelled else "complete")
+    said = page.locator("main .banner").all_text_contents()
+    assert said == ([] if is_cancelled else ["This write has been made already.Send it anyway"])
+
+
+def test_a_delete_that_is_selected_within_a_comment_does_not_run_unasked(page, cluster):
+    ids, editor = submitted_ids(page), page.get_by_label("SQL")
+    editor.fill("-- DELETE FROM local.default.t\n-- WHERE x = 1")
+    editor.evaluate("it => it.setSelectionRange(3, it.value.indexOf('\\n'))")
+    button(page, "Run").click()
+    expect(page.locator(".banner, .grid")).to_be_visible()
+    assert rows(cluster) == [1, 2, 3] and not ids
+
+
+def test_run_leaves_no_query_running_unasked(page, cluster):
+    cluster.workers[0].kill()
+    ids, client = submitted_ids(page), cluster.client()
+    run(page, "SELECT sum(x) FROM local.default.t")
+    expect(button(page, "Cancel")).to_be_visible()
+    button(page, "Run").dblclick()
+    run(page, "SELECT sum(x + 1) FROM local.default.t")
+    expect(page.locator("main .banner")).to_contain_text("still running", timeout=30_000)
+    [first] = ids
+
+    button(page, "Cancel it and send this").click()
+    assert client.wait_ended(first)["state"] == "cancelled"
+    cluster.add_worker()
+    expect(page.locator(".grid td")).to_have_text("9")
+    assert len(ids) == 2
+
+
+def test_cancel_keeps_the_keyboards_focus(page, cluster):
+    cluster.workers[0].kill()
+    run(page, "SELECT sum(x) FROM local.default.t")
+    button(page, "Cancel").focus()
+    page.evaluate("window.focused = document.activeElement")
+    wait_until(lambda: not page.evaluate("focused.isConnected"), "the button was drawn again")
+    page.keyboard.press("Enter")
+    expect(page.locator(".badge")).to_have_text("cancelled", timeout=30_000)
+
+
+def test_megabytes_of_sql_get_an_answer(page, cluster):
+    page.get_by_label("SQL").evaluate(
+        "it => { it.value = 'SELECT 7 -- ' + 'x'.repeat(2_800_000); it.dispatchEvent(new Event('input')) }"
+    )
+    button(page, "Run").click()
+    expect(page.locator(".grid td, .failure")).to_have_count(1)
+
+
+def test_the_time_shown_includes_an_outage_of_every_coordinator(page, cluster):
+    cluster.workers[0].kill()
+    ids, [coordinator] = submitted_ids(page), cluster.coordinators
+    run(page, INSERT)
+    expect(button(page, "Cancel")).to_be_visible()
+    accepted = time.monotonic()
+    coordinator.kill()
+    time.sleep(5)
+    cluster.add_coordinator(port=urlsplit(coordinator.url).port)
+    least_ms = (time.monotonic() - accepted) * 1000
+    cluster.add_worker()
+    expect(page.locator(".badge")).to_have_text("complete")
+    client = cluster.client()
+    elapsed_ms = client.status(*ids)["elapsed_ms"]
+    assert elapsed_ms >= least_ms
+    expect(page.locator(".actions .dim")).to_contain_text(
+        re.compile(rf"^({elapsed_ms // 1000}|{elapsed_ms // 1000 + 1})\D|min")
+    )
+    assert client.query(f"SELECT elapsed_ms FROM system.runtime.queries WHERE query_id = '{ids.pop()}'").rows == [
+        (elapsed_ms,)
+    ]
 
 
 def test_a_list_that_lacks_queries_says_so(page, cluster):

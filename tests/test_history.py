@@ -2,13 +2,14 @@
 
 import datetime as dt
 import json
+import re
 import shutil
 from collections.abc import Iterator
 
 import pytest
 import trino
 
-from harness import Client, Cluster, QueryFailed, wait_until
+from harness import Client, Cluster, QueryFailed, paths, wait_until
 from harness.cluster.security import Security
 
 pytestmark = pytest.mark.xdist_group("history")
@@ -35,6 +36,17 @@ def users(cluster, security) -> list[Client]:
 def wait_for_rows(admin: Client, condition: str, count: int) -> None:
     sql = f"SELECT count(*) >= {count} FROM {HISTORY} WHERE {condition}"
     wait_until(lambda: admin.query(sql).rows == [(True,)], "the history", interval=0.3)
+
+
+def test_the_manuals_cost_by_tags_counts_each_statement_once(cluster, security, users):
+    login = trino.auth.BasicAuthentication("bob", security.tokens["bob"])
+    for tags in ["b", "a"], ["a", "b"], ["a"], None:
+        connection = security.trino_connection(cluster.urls()[0], auth=login, source="by-tags", client_tags=tags)
+        connection.cursor().execute("SELECT 1").fetchall()
+    wait_for_rows(users[0], "source = 'by-tags'", 4)
+    sql = re.search(r"(?s)```sql\n(.*?)```", (paths.ROOT / "docs/history.md").read_text())[1]
+    rows = users[0].query(sql.replace("WHERE", "WHERE source = 'by-tags' AND")).rows
+    assert {tags: count for tags, count, _ in rows} == {"a,b": 2, "a": 1, "": 1}
 
 
 def test_a_user_finds_their_own_statements_whole_with_source_tags_and_cost(cluster, security, users):

@@ -23,6 +23,7 @@ FOR_USERS = [
     "GET /v1/queries/q/pages/0",
     "POST /v1/queries/q/ack",
     "GET /v1/audit/2020-01-01",
+    "GET /v1/user",
     "GET /v1/cluster",
     "GET /v1/cluster/trends",
     "GET /v1/coordinators",

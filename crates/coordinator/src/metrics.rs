@@ -73,7 +73,7 @@ impl Metrics {
 
     pub fn ended(&self, log: &QueryLog) {
         let labels = [("class", label(log.acceptance.context.class)), ("state", label(log.state()))];
-        let elapsed_ms = log.ending.as_ref().map_or(0, |ending| ending.elapsed_ms);
+        let elapsed_ms = log.ending.as_ref().map_or(0, |ending| ending.duration_ms());
         self.queries.get_or_create(&labels).observe(elapsed_ms as f64 / 1000.0);
         self.trends.ended(log.acceptance.context.class, log.state(), elapsed_ms);
         self.reused_results.inc_by(log.stats.reused_result.into());

@@ -105,7 +105,7 @@ impl Digest {
             error: log.error().map(|error| error.code),
             owner: log.owner,
             accepted_at_us: context.accepted_at_us,
-            elapsed_ms: log.ending.as_ref().map(|ending| ending.elapsed_ms),
+            elapsed_ms: log.ending.as_ref().map(|ending| ending.duration_ms()),
             rows: log.segments.iter().map(|(_, segment)| segment.rows).sum(),
             stats: log.stats,
             source: origin.as_ref().map(|origin| origin.source.clone()),

@@ -6,6 +6,7 @@
 //! These are the types in memory. What the ledger stores is declared in its own crate, under `format/`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -241,18 +242,31 @@ pub enum Outcome {
 pub struct Ending {
     pub outcome: Outcome,
     pub stats: QueryStats,
-    /// Milliseconds since the query was accepted.
+    /// Milliseconds since the query was accepted, on the ledger's clock.
     pub elapsed_ms: u64,
+    /// The further time in which that clock stood still, since no coordinator reached the ledger. It is only shown.
+    pub outage_ms: u64,
     /// The message of its error, if only an admin may see that. A version that conceals nothing knows no such field.
     pub details: Option<String>,
 }
 
 impl Ending {
-    pub fn new(access: &Access, outcome: Outcome, stats: QueryStats, elapsed_ms: u64) -> Self {
-        let Outcome::Failed(error) = outcome else { return Self { outcome, stats, elapsed_ms, details: None } };
-        let shown = access.conceal(error.clone());
+    /// Only wall clocks can measure an outage. A smaller difference from them is noise, and a larger one a wrong clock.
+    const OUTAGE_MS: Range<u64> = 1000..24 * 3_600_000;
+
+    pub fn new(acceptance: &Acceptance, outcome: Outcome, stats: QueryStats, elapsed_ms: u64, wall_us: i64) -> Self {
+        let wall_ms = wall_us.saturating_sub(acceptance.context.accepted_at_us).max(0) as u64 / 1000;
+        let outage_ms = Some(wall_ms.saturating_sub(elapsed_ms)).filter(|ms| Self::OUTAGE_MS.contains(ms)).unwrap_or(0);
+        let ending = |outcome, details| Self { outcome, stats, elapsed_ms, outage_ms, details };
+        let Outcome::Failed(error) = outcome else { return ending(outcome, None) };
+        let shown = acceptance.access.conceal(error.clone());
         let details = (shown != error).then_some(error.message);
-        Self { outcome: Outcome::Failed(shown), stats, elapsed_ms, details }
+        ending(Outcome::Failed(shown), details)
+    }
+
+    /// The time from the acceptance to the end, as users see it.
+    pub fn duration_ms(&self) -> u64 {
+        self.elapsed_ms.saturating_add(self.outage_ms)
     }
 }
 

@@ -16,6 +16,8 @@ pub struct Skew {
     pub hurried: Duration,
     /// The most by which a date in the ledger can seem older than it is.
     pub lease: Duration,
+    /// What the machine's wall clock reads. It dates a query's end for people, and decides nothing.
+    pub wall_us: i64,
 }
 
 impl Time {

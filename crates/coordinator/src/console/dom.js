@@ -46,7 +46,7 @@ export const table = (columns, items) =>
     html("tbody", {}, items.map((item) =>
       html("tr", {}, columns.map(([, cell, kind]) => html("td", { class: kind }, cell(item))))))));
 
-/** Like `fill`, but what the user has scrolled stays scrolled, and what they are clicking stays until they let go. */
+/** Like `fill`, but scrolling and the keyboard's focus are kept, and what the user is clicking stays until they let go. */
 export function refill(element, ...children) {
   clearTimeout(element.postponed);
   if (element.matches(":active")) {
@@ -54,5 +54,7 @@ export function refill(element, ...children) {
     return;
   }
   const offsets = [...element.querySelectorAll(".scroll")].map((box) => [box.scrollLeft, box.scrollTop]);
+  const focused = element.contains(document.activeElement) && document.activeElement;
   fill(element, children).querySelectorAll(".scroll").forEach((box, index) => box.scrollTo(...(offsets[index] ?? [0, 0])));
+  if (focused) [...element.querySelectorAll(focused.localName)].find((it) => it.isEqualNode(focused))?.focus({ preventScroll: true });
 }

@@ -5,6 +5,8 @@ import { badge, card, failure, fill, html, note, table } from "./dom.js";
 import { count, duration, moment, money } from "./units.js";
 
 const LISTED = 200;
+/** The browser would take years of six digits. */
+const LAST_TIME = "9999-12-30T00:00";
 const DAY_MS = 86_400_000;
 /** A search's own text has the words that it looks for, so searches are left out by their ids. */
 const ID_PREFIX = "search-";
@@ -71,8 +73,8 @@ export async function showHistory(main, viewSignal) {
   const form = html("form", { class: "toolbar search", onsubmit },
     field("Text or id", "text", { type: "search" }),
     field("User", "user", { type: "search" }),
-    field("From", "from", { type: "datetime-local", value: asLocal(new Date(Date.now() - DAY_MS)) }),
-    field("Until", "to", { type: "datetime-local" }),
+    field("From", "from", { type: "datetime-local", max: LAST_TIME, value: asLocal(new Date(Date.now() - DAY_MS)) }),
+    field("Until", "to", { type: "datetime-local", max: LAST_TIME }),
     html("button", {}, "Search"));
   const list = html("div");
   fill(main, card("History", html("span", { class: "dim" }, "A statement shows here within a minute of its end"), form, list));

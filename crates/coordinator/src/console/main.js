@@ -10,24 +10,34 @@ import { showLogin, showLoginFailure, showSignedIn, singleSignOn } from "./login
 import { showOverview } from "./overview.js";
 import { showQueries } from "./queries.js";
 import { showQuery } from "./query.js";
+import { identify, signOut } from "./user.js";
 
-const VIEWS = { overview: showOverview, history: showHistory, editor: showEditor, fleet: showFleet, login: showLogin, "login-failed": showLoginFailure, "signed-in": showSignedIn };
+const LOGIN_VIEWS = { login: showLogin, "login-failed": showLoginFailure, "signed-in": showSignedIn };
+const VIEWS = { overview: showOverview, history: showHistory, editor: showEditor, fleet: showFleet, ...LOGIN_VIEWS };
 
 const main = document.querySelector("main");
 const connection = document.getElementById("connection");
-const signOut = document.getElementById("sign-out");
+const [user, signOutButton, cancels] = ["user", "sign-out", "cancels"].map((id) => document.getElementById(id));
 let current = new AbortController();
+
+async function resumeUser(signal) {
+  fill(user, await identify(signal));
+  cancels.hidden = false;
+  resumeCancels();
+}
 
 async function route() {
   current.abort();
   const { signal } = (current = new AbortController());
   const [, section = "overview", id] = location.hash.split("/");
   for (const link of document.querySelectorAll("nav a")) link.classList.toggle("current", link.hash === `#/${section}`);
-  signOut.hidden = !token.get();
-  resumeCancels();
+  signOutButton.hidden = !token.get();
   const show = VIEWS[section] ?? (id ? showQuery : showQueries);
+  fill(main);
   try {
-    await show(fill(main), signal, id);
+    // The steps of a login need no token, and show nothing that is stored.
+    if (!LOGIN_VIEWS[section]) await resumeUser(signal);
+    await show(main, signal, id);
   } catch (error) {
     if (signal.aborted) return;
     if (!(error instanceof Refusal)) throw error;
@@ -41,7 +51,8 @@ function askForToken({ detail: challenge }) {
   current.abort();
   const wasRefused = token.get() !== null;
   token.forget();
-  signOut.hidden = true;
+  signOutButton.hidden = cancels.hidden = true;
+  fill(user);
   const input = html("input", { type: "password", "aria-label": "Token", placeholder: "Token", required: "", pattern: "[ -~]+" });
   const onsubmit = (event) => {
     event.preventDefault();
@@ -55,10 +66,7 @@ function askForToken({ detail: challenge }) {
   input.focus();
 }
 
-signOut.onclick = () => {
-  sessionStorage.clear();
-  route();
-};
+signOutButton.onclick = () => signOut();
 events.addEventListener("unauthenticated", askForToken);
 events.addEventListener("unreachable", ({ detail }) => fill(connection, "The coordinator is busy or away. Trying again…", detail && html("small", {}, detail)));
 events.addEventListener("reachable", () => fill(connection));

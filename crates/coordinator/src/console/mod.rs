@@ -21,6 +21,7 @@ pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "main.js",
         "api.js",
         "login.js",
+        "user.js",
         "dom.js",
         "units.js",
         "overview.js",

@@ -38,9 +38,9 @@ function csvField(value) {
 
 const csvLines = (rows) => rows.map((row) => `${row.map(csvField).join(",")}\n`).join("");
 
-/** Saves the whole result or nothing. */
-async function download(fetchPage, id, button) {
-  const parts = [];
+/** Saves the whole result or nothing. It goes on when the view is left. */
+async function download(id, button) {
+  const [fetchPage, parts] = [pagesOf(new AbortController().signal, id, parsePage), []];
   for (let index = 0, last = false; !last; index += 1) {
     fill(button, `Page ${number(index + 1)}…`);
     const page = await fetchPage(index);
@@ -87,7 +87,7 @@ export async function showResults(container, signal, id) {
       html("span", { class: "dim" }, `Page ${number(page.page + 1)} · ${part}${count(page.rows.length, "row")}`),
       button("Previous", page.page > 0 || first > 0, previous),
       button("Next", !page.last || end < page.rows.length, next),
-      button("Download CSV", true, (self) => download(fetchPage, id, self)));
+      button("Download CSV", true, (self) => download(id, self)));
     fill(container, card("Result", toolbar, grid(page.columns, rows)));
   }
   const drawLastPart = (page) => draw(page, Math.max(0, Math.ceil(page.rows.length / MOST_ROWS_DRAWN) - 1) * MOST_ROWS_DRAWN);

@@ -23,6 +23,7 @@ use crash::LONGEST_LAST_WORDS;
 pub use crash::watch_for_crashes;
 pub use effects::{Effects, StepMemory, report_end};
 use holdfast_ledger::{Clock, Found, Steady};
+use holdfast_net::clock::wall_us;
 use holdfast_planner::Fleet;
 use holdfast_protocol::{
     AttemptId, Class, Envelope, Epoch, Forecast, Listing, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog,
@@ -211,7 +212,7 @@ impl Engine {
         let (started, steady) = (std::time::Instant::now(), self.clock.steady());
         let now = steady.now.into();
         let Steady { lead, hurried, lease, .. } = steady;
-        self.scheduler.handle_clock(steady.started.into(), Skew { lead, hurried, lease });
+        self.scheduler.handle_clock(steady.started.into(), Skew { lead, hurried, lease, wall_us: wall_us() });
         if ticked {
             self.listed_fleet = None;
             self.scheduler.handle_tick(now);

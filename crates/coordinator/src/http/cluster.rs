@@ -41,6 +41,11 @@ pub async fn health(State(service): Service) -> Result<Json<Value>, ApiError> {
     Ok(Json(json!({ "id": service.id })))
 }
 
+/// Tells a client whose token it has.
+pub async fn user(user: User) -> Json<Value> {
+    Json(json!({ "name": user.name }))
+}
+
 pub async fn nodes(State(service): Service, UserOrPeer(user): UserOrPeer) -> Json<Value> {
     if let Some(user) = user.filter(|user| service.check_monitor(user).is_err()) {
         return Json(json!({ "nodes": service.nodes_for(&user).await, "shared_faults": [], "wanted_workers": 0 }));

@@ -35,6 +35,7 @@ pub fn router(service: Arc<QueryService>) -> Router {
         .route("/v1/queries/{id}/pages/{page}", get(pages::page))
         .route("/v1/queries/{id}/ack", post(pages::acknowledge))
         .route("/v1/audit/{day}", get(audit::day))
+        .route("/v1/user", get(cluster::user))
         .route("/v1/health", get(cluster::health))
         .route("/v1/cluster", get(cluster::nodes))
         .route("/v1/cluster/trends", get(cluster::trends))

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_ledger::{Appended, Found, Reading};
 use holdfast_net::User;
+use holdfast_net::clock::wall_us;
 use holdfast_protocol::{Ending, Entry, ErrorCode, Outcome, QueryError, QueryId, QueryLog, Record};
 
 use super::inherited::BRIEF_LOOK;
@@ -150,7 +151,7 @@ impl QueryService {
     /// An end that is written by someone other than the query's scheduler.
     pub fn ending(&self, log: &QueryLog, outcome: Outcome) -> Ending {
         let elapsed_us = self.ledger.clock().now_us().saturating_sub(log.acceptance.context.ledger_time_us);
-        Ending::new(&log.acceptance.access, outcome, log.stats, elapsed_us.max(0) as u64 / 1000)
+        Ending::new(&log.acceptance, outcome, log.stats, elapsed_us.max(0) as u64 / 1000, wall_us())
     }
 }
 

@@ -131,7 +131,7 @@ impl Status {
             waits: pace.waits,
             columns: log.acceptance.columns.clone(),
             accepted_at_us: context.accepted_at_us,
-            elapsed_ms: log.ending.as_ref().map(|ending| ending.elapsed_ms),
+            elapsed_ms: log.ending.as_ref().map(|ending| ending.duration_ms()),
         }
     }
 }
@@ -198,7 +198,10 @@ impl QueryService {
             tokio::time::sleep(RETIREMENT_POLL_INTERVAL).await;
             reading = self.read(user, query).await?;
         }
-        Ok(self.ledger.profile(query).await?.unwrap_or(Profile { stats: reading.log.stats, ..Profile::default() }))
+        let unrecorded = Profile { stats: reading.log.stats, ..Profile::default() };
+        let mut profile = self.ledger.profile(query).await?.unwrap_or(unrecorded);
+        profile.waits.takeover_ms += reading.log.ending.as_ref().map_or(0, |ending| ending.outage_ms);
+        Ok(profile)
     }
 
     pub async fn profile_here(&self, query: &QueryId) -> Option<Profile> {

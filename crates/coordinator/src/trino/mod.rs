@@ -303,7 +303,7 @@ fn batches_of(page: &Page, number: u64) -> Result<Vec<RecordBatch>, QueryError> 
 
 fn with_log(document: Document, log: &QueryLog) -> Document {
     let elapsed_ms =
-        log.ending.as_ref().map_or_else(|| since_ms(log.acceptance.context.accepted_at_us), |end| end.elapsed_ms);
+        log.ending.as_ref().map_or_else(|| since_ms(log.acceptance.context.accepted_at_us), |end| end.duration_ms());
     let document = if is_analyze(&log.acceptance.sql) { document.update_type("ANALYZE") } else { document };
     document.progress(log.state(), &log.stats, 0, elapsed_ms)
 }

@@ -208,7 +208,8 @@ impl World {
         if log.ending.is_some() {
             return ledger.retire(&log, None, Footprint::Ample).await;
         }
-        let ending = Ending { outcome: Outcome::Complete, stats: log.stats, elapsed_ms: serial, details: None };
+        let ending =
+            Ending { outcome: Outcome::Complete, stats: log.stats, elapsed_ms: serial, outage_ms: 0, details: None };
         let record = Record { writer: log.owner, entries: vec![Entry::Ended(ending)] };
         if ledger.append(query, 1, &record).await? == Appended::Written {
             self.check(self.told(query, |it| *it.elapsed_ms.get_or_insert(serial)) == serial, "a query ends once");

@@ -301,6 +301,7 @@ message!(Ending for live::Ending {
     outcome: Outcome = (message, required, tag = "1"),
     stats: QueryStats = (message, required, tag = "2"),
     elapsed_ms: u64 = (uint64, tag = "3"),
+    outage_ms: u64 = (uint64, tag = "10"),
     details: Option<String> = (string, optional, tag = "9"),
 });
 

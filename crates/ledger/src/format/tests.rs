@@ -104,7 +104,7 @@ fn published() -> Record {
 }
 
 fn ended(outcome: Outcome) -> Record {
-    record(Entry::Ended(Ending { outcome, stats: stats(), elapsed_ms: 12, details: None }))
+    record(Entry::Ended(Ending { outcome, stats: stats(), elapsed_ms: 12, outage_ms: 0, details: None }))
 }
 
 fn failed(code: ErrorCode) -> Record {
@@ -256,7 +256,8 @@ fn what_a_statement_was_allowed_reads_as_it_was_written() {
 fn a_version_that_conceals_nothing_finds_no_details_in_an_ending() {
     let access = Access { has_barrier: true, ..Access::default() };
     let outcome = Outcome::Failed(QueryError::new(ErrorCode::InvalidValue, "SECRET"));
-    let ending = Ending::new(&access, outcome, stats(), 12);
+    let Entry::Accepted(plain) = &accepted().entries[0] else { unreachable!() };
+    let ending = Ending::new(&Acceptance { access, ..Acceptance::clone(plain) }, outcome, stats(), 12, 0);
     assert!(!format!("{:?}", Ending { details: None, ..ending.clone() }).contains("SECRET"));
     check("ended-with-details", record(Entry::Ended(Ending { outcome: Outcome::Cancelled, ..ending })));
 }

@@ -43,7 +43,8 @@ fn completion(writer: u64, elapsed_ms: u64) -> Record {
     let task = TaskId { stage: StageId(0), index: 0 };
     let output = AttemptId { task, attempt: Attempt { epoch: Epoch::FIRST, number: 0 } };
     let segment = Segment { output, pages: 1, rows: 1, inline: Some("rows".into()) };
-    let ending = Ending { outcome: Outcome::Complete, stats: QueryStats::default(), elapsed_ms, details: None };
+    let ending =
+        Ending { outcome: Outcome::Complete, stats: QueryStats::default(), elapsed_ms, outage_ms: 0, details: None };
     Record { writer: node(writer), entries: vec![Entry::Published(vec![segment]), Entry::Ended(ending)] }
 }
 
@@ -339,7 +340,7 @@ async fn a_statement_that_ends_unknown_is_listed_only_for_a_while() {
             QueryContext { ledger_time_us: ledger.clock().us_before(Duration::from_secs(60)), ..Default::default() };
         *accepted = Acceptance { change, context: context.into(), ..Acceptance::clone(accepted) }.into();
         let outcome = Outcome::Failed(QueryError::new(ErrorCode::CommitUnknown, "no answer"));
-        let ending = Ending { outcome, stats: QueryStats::default(), elapsed_ms: 0, details: None };
+        let ending = Ending { outcome, stats: QueryStats::default(), elapsed_ms: 0, outage_ms: 0, details: None };
         let entries = vec![Entry::Prepared(Vec::new()), Entry::Noted("note".into()), Entry::Ended(ending)];
         ledger.append(&query, 0, &first).await.unwrap();
         ledger.append(&query, 1, &Record { writer: node(1), entries }).await.unwrap();

@@ -300,7 +300,8 @@ impl World {
     /// Any coordinator can cancel any query, by taking the next position of its log.
     fn cancel(&mut self, index: usize, query: QueryIndex) {
         let Some(log) = self.ledger.log(query).filter(|log| log.can_be_cancelled()) else { return };
-        let ending = Ending { outcome: Outcome::Cancelled, stats: log.stats, elapsed_ms: 0, details: None };
+        let ending =
+            Ending { outcome: Outcome::Cancelled, stats: log.stats, elapsed_ms: 0, outage_ms: 0, details: None };
         let record = Arc::new(Record { writer: self.coordinators[index].id, entries: vec![Entry::Ended(ending)] });
         self.append(Append { from: index, purpose: Purpose::Cancel, query, position: log.next_position, record });
     }

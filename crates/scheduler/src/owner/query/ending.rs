@@ -22,7 +22,8 @@ impl Query {
             if outcome == Outcome::Complete {
                 stats.tasks_finished = stats.tasks;
             }
-            let ending = Ending::new(&self.acceptance.access, outcome, stats, self.recorder.age_ms(shared.now));
+            let age_ms = self.recorder.age_ms(shared.now);
+            let ending = Ending::new(&self.acceptance, outcome, stats, age_ms, shared.skew.wall_us);
             self.writer.push(Entry::Ended(ending));
         }
     }
