@@ -35,4 +35,4 @@ pub use metrics::metrics_response;
 pub use notice::{Notices, notices};
 pub use secret::Secret;
 pub use settings::{NodeSettings, SetupError};
-pub use watched_file::{unapplied_changes, watch_file};
+pub use watched_file::{unapplied_changes, watch_file, watch_rights};

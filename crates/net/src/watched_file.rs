@@ -17,8 +17,20 @@ const WARN_EVERY_READS: u64 = 10;
 static UNAPPLIED_SINCE: Mutex<BTreeMap<&str, Option<Instant>>> = Mutex::new(BTreeMap::new());
 
 /// The flag of each watched file, and for how long that has been wrong, missing, or changed and still open for writing.
+/// It stays near zero if only what the change grants is not in force.
 pub fn unapplied_changes() -> Vec<(&'static str, Option<Duration>)> {
     UNAPPLIED_SINCE.lock().iter().map(|(flag, since)| (*flag, since.map(|since| since.elapsed()))).collect()
+}
+
+/// Whether the file has been changed by somebody who has not closed it since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+enum Writing {
+    Done,
+    UnderWay,
+    /// An edit was finished, and the file was changed again before that could be applied. Linux reports `touch -m` as a
+    /// write, so this may be the next writer or only a new time, after which no closing will come.
+    InDoubt,
 }
 
 /// What the file says, from now on. One that has become wrong or has gone leaves things as they were, and shows in
@@ -31,6 +43,17 @@ pub fn watch_file<T: Send + Sync + 'static>(
     path: &Path,
     parse: fn(&str) -> Result<T, String>,
 ) -> Result<watch::Receiver<T>, SetupError> {
+    watch_rights(flag, path, parse, |_, _| None)
+}
+
+/// Like [`watch_file`]. While it cannot be told whether a new text is whole, the `intersection` of the old and the new is
+/// in force, which allows only what both do. So an edit revokes at once, and half a text grants nothing.
+pub fn watch_rights<T: Send + Sync + 'static>(
+    flag: &'static str,
+    path: &Path,
+    parse: fn(&str) -> Result<T, String>,
+    intersection: fn(T, T) -> Option<T>,
+) -> Result<watch::Receiver<T>, SetupError> {
     let mut writers = Writers::of(flag, path);
     let text = read(path).map_err(|reason| SetupError::file(flag, path, reason))?;
     let (current, watched) = watch::channel(parse(&text).map_err(|reason| SetupError::file(flag, path, reason))?);
@@ -38,12 +61,18 @@ pub fn watch_file<T: Send + Sync + 'static>(
     UNAPPLIED_SINCE.lock().insert(flag, None);
     tokio::spawn(async move {
         let (mut is_wrong, mut since) = (false, None::<Instant>);
-        let (mut settled, mut latest, mut waited) = (Ok(text.clone()), Ok(text), 0);
+        let (mut settled, mut latest, mut waited) = (Ok(text.clone()), Ok(text.clone()), 0);
+        // The last whole text that was right, and the one that it is intersected with.
+        let (mut applied, mut doubtful) = (text, None);
         while !current.is_closed() {
             tokio::time::sleep(REREAD_EVERY).await;
             let path = path.clone();
             let Ok(now) = tokio::task::spawn_blocking(move || read(&path)).await else { return };
-            let (is_open, is_new) = (writers.are_at_work(), now == latest && now != settled);
+            if now == settled && doubtful.is_none() {
+                writers.forget_edits();
+            }
+            let writing = writers.look();
+            let (is_open, is_new) = (writing != Writing::Done, now == latest && (now != settled || doubtful.is_some()));
             waited = if is_open && is_new { waited + 1 } else { 0 };
             if waited % WARN_EVERY_READS == WARN_EVERY_READS - 1 {
                 tracing::warn!(
@@ -56,13 +85,29 @@ pub fn watch_file<T: Send + Sync + 'static>(
                 match parsed {
                     Ok(value) => {
                         current.send_replace(value);
+                        applied = now.clone().unwrap_or_default();
                         tracing::info!("{flag} was read again");
                     }
                     Err(error) => tracing::warn!(%error, "{flag} is ignored until it is mended"),
                 }
-                settled = now.clone();
+                (settled, doubtful) = (now.clone(), None);
             }
-            since = (is_wrong || is_open && now != settled).then(|| since.unwrap_or_else(Instant::now));
+            let both = |text: &String| intersection(parse(&applied).ok()?, parse(text).ok()?);
+            if writing == Writing::InDoubt
+                && is_new
+                && doubtful.as_ref() != Some(&now)
+                && let Some(value) = now.as_ref().ok().and_then(both)
+            {
+                current.send_replace(value);
+                tracing::warn!(
+                    "{flag} may be half written, so only what both its old and its new text allow is allowed"
+                );
+                doubtful = Some(now.clone());
+            }
+            since = match doubtful.as_ref() == Some(&now) {
+                true => Some(Instant::now()),
+                false => (is_wrong || is_open && now != settled).then(|| since.unwrap_or_else(Instant::now)),
+            };
             UNAPPLIED_SINCE.lock().insert(flag, since);
             latest = now;
         }
@@ -80,12 +125,15 @@ mod writers {
 
     use nix::sys::inotify::{AddWatchFlags as Event, InitFlags, Inotify, WatchDescriptor};
 
-    /// Whether the file has been changed by somebody who has not closed it since.
+    use super::Writing;
+
     pub struct Writers {
         path: PathBuf,
         events: Option<Inotify>,
         watch: Option<WatchDescriptor>,
         is_open: bool,
+        /// Whether an edit has been finished that may not be in force.
+        is_edited: bool,
     }
 
     impl Writers {
@@ -93,13 +141,20 @@ mod writers {
             let events = Inotify::init(InitFlags::IN_NONBLOCK | InitFlags::IN_CLOEXEC).inspect_err(|error| {
                 tracing::warn!(%error, "cannot tell whether {flag} is being written; replace it by renaming");
             });
-            let mut writers = Self { path: path.into(), events: events.ok(), watch: None, is_open: false };
-            writers.are_at_work();
+            let mut writers =
+                Self { path: path.into(), events: events.ok(), watch: None, is_open: false, is_edited: false };
+            writers.look();
+            writers.forget_edits();
             writers
         }
 
-        pub fn are_at_work(&mut self) -> bool {
-            let (Some(events), Ok(file)) = (&self.events, self.path.canonicalize()) else { return false };
+        /// Those that earlier looks have found.
+        pub fn forget_edits(&mut self) {
+            self.is_edited = false;
+        }
+
+        pub(super) fn look(&mut self) -> Writing {
+            let (Some(events), Ok(file)) = (&self.events, self.path.canonicalize()) else { return Writing::Done };
             // The folder tells of a file that is made anew, and the file of writes by way of another mount.
             let kinds = Event::IN_MODIFY | Event::IN_CLOSE_WRITE | Event::IN_MOVED_TO;
             let [of_file, of_folder] = [Some(&*file), file.parent()].map(|it| events.add_watch(it?, kinds).ok());
@@ -111,9 +166,14 @@ mod writers {
                 let is_named = Some(event.wd) == of_folder && event.name.as_deref() == file.file_name();
                 if is_named || Some(event.wd) == of_file || event.mask.contains(Event::IN_Q_OVERFLOW) {
                     self.is_open = event.mask.contains(Event::IN_MODIFY);
+                    self.is_edited |= event.mask.intersects(Event::IN_CLOSE_WRITE | Event::IN_MOVED_TO);
                 }
             }
-            self.is_open
+            match (self.is_open, self.is_edited) {
+                (false, _) => Writing::Done,
+                (true, false) => Writing::UnderWay,
+                (true, true) => Writing::InDoubt,
+            }
         }
     }
 }
@@ -127,8 +187,10 @@ mod writers {
             Self
         }
 
-        pub fn are_at_work(&mut self) -> bool {
-            false
+        pub fn forget_edits(&mut self) {}
+
+        pub(super) fn look(&mut self) -> super::Writing {
+            super::Writing::Done
         }
     }
 }
@@ -141,7 +203,7 @@ async fn a_file_counts_only_once_its_writer_has_closed_it() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("rules");
     std::fs::write(&path, "old").unwrap();
-    let mut watched = watch_file("--access", &path, |text| Ok(text.to_owned())).unwrap();
+    let mut watched = watch_rights("--access", &path, |text| Ok(text.to_owned()), |_, new| Some(new)).unwrap();
     let mut file = std::fs::File::create(&path).unwrap();
     write!(file, "half").unwrap();
     assert!(tokio::time::timeout(4 * REREAD_EVERY, watched.changed()).await.is_err());
@@ -149,6 +211,27 @@ async fn a_file_counts_only_once_its_writer_has_closed_it() {
     drop(file);
     watched.changed().await.unwrap();
     assert_eq!(*watched.borrow(), "half and half");
+}
+
+#[cfg(all(test, target_os = "linux"))]
+#[tokio::test]
+async fn a_text_that_may_be_half_written_counts_only_together_with_the_old_one() {
+    use std::io::Write;
+
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("rules");
+    std::fs::write(&path, "old").unwrap();
+    let both = |old, new| Some(format!("{old} and {new}"));
+    let mut watched = watch_rights("--users", &path, |text| Ok(text.to_owned()), both).unwrap();
+    std::fs::write(&path, "next").unwrap();
+    let mut file = std::fs::File::create(&path).unwrap();
+    write!(file, "o").unwrap();
+    watched.changed().await.unwrap();
+    assert_eq!(*watched.borrow(), "old and o");
+    write!(file, "ld").unwrap();
+    drop(file);
+    watched.changed().await.unwrap();
+    assert_eq!(*watched.borrow(), "old");
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -164,11 +247,11 @@ fn neither_the_folders_time_nor_a_file_that_was_replaced_is_taken_for_a_writer()
 
     // As `tar` does last.
     File::open(dir.path()).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-    assert!(!writers.are_at_work());
+    assert_eq!(writers.look(), Writing::Done);
 
     let mut old = File::create(&path).unwrap();
-    assert!(writers.are_at_work());
+    assert_eq!(writers.look(), Writing::UnderWay);
     fs::write(&next, "new").and_then(|()| fs::remove_file(&link)).and_then(|()| fs::rename(&next, &link)).unwrap();
     write!(old, "late").unwrap();
-    assert!(!writers.are_at_work());
+    assert_eq!(writers.look(), Writing::Done);
 }

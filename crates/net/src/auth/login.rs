@@ -20,7 +20,7 @@ use crate::ApiError;
 use crate::secret::Digest;
 
 /// How the cluster is registered with the provider: `[oidc.login]` in the users file.
-#[derive(Clone, Deserialize)]
+#[derive(Clone, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Registration {
     client_id: String,

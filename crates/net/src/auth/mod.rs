@@ -28,7 +28,7 @@ use crate::answers::Answers;
 use crate::connections::Holder;
 use crate::secret::Digest;
 use crate::sites::Names;
-use crate::{Allowance, ApiError, NodeSettings, SetupError, body, watch_file};
+use crate::{Allowance, ApiError, NodeSettings, SetupError, body, watch_rights};
 
 pub(crate) const SECRET_HEADER: &str = "holdfast-cluster-secret";
 
@@ -47,7 +47,8 @@ pub(crate) struct Gate {
 
 impl Gate {
     pub fn new(settings: &NodeSettings) -> Result<Self, SetupError> {
-        let users = settings.users.as_deref().map(|path| watch_file("--users", path, Users::parse)).transpose()?;
+        let watch = |path| watch_rights("--users", path, Users::parse, Users::intersection);
+        let users = settings.users.as_deref().map(watch).transpose()?;
         let cluster_secret = settings.secret().map(|secret| Digest::of(secret.expose().as_bytes()));
         if users.is_some() && cluster_secret.is_none() {
             return Err(SetupError::NoClusterSecret);

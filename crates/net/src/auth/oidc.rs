@@ -28,7 +28,7 @@ const ASK_AT_MOST_EVERY: Duration = Duration::from_secs(3);
 const TIMEOUT: Duration = Duration::from_secs(3);
 const CLOCK_SKEW_SECONDS: f64 = 30.0;
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Provider {
     pub issuer: String,
