@@ -8,6 +8,6 @@ Kind: hang. State: fixed.
 **Cause.** Each new column may be any that has gone, and got all of their names. So the [binding](../bindings-of-rules.md) grew with the square of the columns, beyond what a value of etcd takes.
 
 **Fix.** The names that have gone are gathered once. Of names that the rules treat alike, a column keeps 4 to 128 and a table 256 dropped columns. A large binding is compressed.
-[A name that no rule mentions yet](security-thinned-name-is-forgotten.md) can be forgotten so.
+[A name that no rule mentions yet](security-thinned-name-is-forgotten.md) is kept in one list for the whole table.
 
 **Test.** `tests/test_sound_rebuilds.py::test_a_pivot_table_outlives_its_rebuilds_and_its_hidden_column_stays_so`

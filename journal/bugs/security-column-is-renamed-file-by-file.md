@@ -1,5 +1,5 @@
 # A hidden column of a folder shows under its new name if files with both names are there at once
-Kind: hole. State: open.
+Kind: hole. State: fixed.
 
 **Found by** an independent test of the access rules.
 
@@ -7,8 +7,7 @@ Kind: hole. State: open.
 
 **Cause.** Meanwhile the table is `(id, ssn, city, tax_id)`. A column that is added at the end takes no other's place.
 
-**Fix.** None is known. While both files are there, nothing tells the new column from one that was added, and it has been shown by the time that the old one goes.
+**Fix.** [The files tell](../rules-that-follow-files.md#columns): an added column shares a file with the old one, and a renamed one does not. A new column now descends from each older one of its kind of type
+with which it shares no file, unless that had been dropped before. A writer that fills both columns for a while has made a copy, and values are not followed.
 
-**Workaround.** Use `only_columns`.
-
-**Test.** `tests/known_issues/test_other_names.py::test_a_column_that_is_renamed_file_by_file_stays_hidden`
+**Test.** `tests/test_files_and_rules.py::test_a_column_that_is_renamed_file_by_file_stays_hidden`; `tests/test_files_and_rules.py::test_daily_files_may_add_and_drop_columns`

@@ -1,5 +1,5 @@
 # A rule does not reach another table of the same catalog server that has some of the same files
-Kind: hole. State: open.
+Kind: hole. State: fixed.
 
 **Found by** a review of the documents.
 
@@ -7,9 +7,7 @@ Kind: hole. State: open.
 
 **Cause.** A rule follows a table's UUID or its folder, and not each file.
 
-**Fix.** Made for a table that is registered twice, by [bindings](../bindings-of-rules.md). For the rest, each file of each scan would have to be compared with the folders of all restricted tables,
-and a large scan's files are known only on the workers.
+**Fix.** A table that is registered twice is found by [bindings](../bindings-of-rules.md). Any other is now searched for [files outside its own folder](../rules-that-follow-files.md#imports), and is under
+the limits on reading of the tables in whose folders those lie. [Some shared files are not found so](security-files-shared-outside-a-folder.md).
 
-**Workaround.** Give each such table its rule.
-
-**Test.** `tests/known_issues/test_other_names.py::test_an_imported_file_stays_under_the_rule_for_its_table`
+**Test.** `tests/test_files_and_rules.py::test_an_imported_file_stays_under_the_rule_for_its_table`; `tests/test_files_and_rules.py::test_a_hive_table_with_a_part_of_a_denied_one_is_denied`

@@ -1,5 +1,5 @@
 # After a rebuild that renames about a hundred columns or more at once, a rule that is written later may not follow one of them
-Kind: hole. State: open.
+Kind: hole. State: fixed.
 
 **Found by** a review of [the bound on bindings](security-binding-outgrows-the-ledger.md).
 
@@ -7,8 +7,7 @@ Kind: hole. State: open.
 
 **Cause.** Of the former names that no rule mentions, only some are kept.
 
-**Fix.** Not made. Keeping all of them locked wide tables for good. One list for all the columns of a rebuild would keep more, but would still grow with each rebuild.
+**Fix.** A thinned name [goes to a list of the table's](../rules-that-follow-files.md#thinned-names), from which a later rule gets it back. Beyond 64 KiB the list keeps the beginnings of names.
+That loses no exact name, but a pattern that is written afterwards sees only those beginnings: no bounded record can answer every pattern about unboundedly many names.
 
-**Workaround.** Write a rule for the names that the columns have now.
-
-**Test.** `tests/known_issues/test_other_names.py::test_a_later_rule_follows_one_of_many_renamed_columns`
+**Test.** `tests/test_files_and_rules.py::test_a_later_rule_follows_one_of_many_renamed_columns`; `crates/catalog/src/lineage/thinning.rs::years_of_generated_names_stay_within_the_bound_and_stand_for_no_others`

@@ -15,6 +15,9 @@ and nothing in the rules or the tables tells the two apart. For that reason the 
 
 Nor does it follow a folder to another catalog, or follow at all if the rules name only catalogs. The same move is how a catalog is migrated, and how a landing folder is published, so to close it would lock their readers out.
 
+**What is left** takes a table that is closed only by the lack of a rule, or by one for its whole schema or catalog, and a writer who renames it to a name that a rule allows.
+No engine can do better: the slip and the nightly swap are one statement on like tables under one rule, and whoever may send it may also copy the rows there.
+
 **Workaround.** Deny the table by name.
 
 **Test.** `tests/test_moves_and_rules.py`; `tests/known_issues/test_other_names.py::test_a_table_that_no_rule_allows_stays_closed_when_it_is_moved`

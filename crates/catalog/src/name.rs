@@ -82,7 +82,7 @@ impl MetadataTable {
     ];
 
     /// Whether its rows come from the current snapshot's manifests, and not from the metadata file alone.
-    pub(crate) fn reads_manifests(self) -> bool {
+    pub fn reads_manifests(self) -> bool {
         matches!(self, Self::Files | Self::Manifests | Self::Partitions)
     }
 

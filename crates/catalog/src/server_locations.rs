@@ -45,14 +45,15 @@ impl ServerLocations {
         Self { server, first_seen: Cache::new(MOST_ENTRIES), names: Answers::new(), folders: Answers::new() }
     }
 
-    /// As [`Metastore::tables_at`]. The server's own tables are not compared with each other.
+    /// As [`Metastore::tables_at`]. The server's own tables are compared only by the files that they have imported.
     pub async fn tables_at<'p>(
         &self,
         catalog: &str,
         places: &[&'p Place],
         matters: Matters<'_>,
     ) -> Result<Vec<(&'p Place, Alias)>> {
-        let places = places.iter().copied().filter(|place| place.table.catalog != catalog).collect_vec();
+        let places =
+            places.iter().copied().filter(|place| place.is_imported || place.table.catalog != catalog).collect_vec();
         let first_seen = places.iter().map(|place| self.first_seen.get_with(place.address.to_string(), Instant::now));
         let Some(since) = first_seen.max() else { return Ok(Vec::new()) };
         let is_target = places.iter().any(|place| place.is_linked);

@@ -5,11 +5,13 @@ use std::hash::{Hash, Hasher};
 use std::sync::{Arc, Weak};
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::Fields;
 use async_trait::async_trait;
 use datafusion::common::{ScalarValue, Statistics};
 use holdfast_plan::files::ManifestScan;
 use holdfast_plan::split::Split;
 use holdfast_plan::template::Expr;
+use holdfast_store::Address;
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::Result;
 use holdfast_tables::prune::Pruner;
@@ -56,6 +58,16 @@ pub trait Snapshot: Debug + Send + Sync {
         None
     }
 
+    /// The schemas that its files have, if it is a folder, whose columns are those of any file.
+    fn file_schemas(&self) -> Vec<FileSchema> {
+        Vec::new()
+    }
+
+    /// The folders of its partitions that lie outside its own, if it is a Hive table.
+    async fn outside_partitions(&self) -> Result<Vec<Address>> {
+        Ok(Vec::new())
+    }
+
     /// The rows of `"t$partitions"`, if it is a partitioned Hive table.
     fn hive_partitions(&self) -> Result<Option<RecordBatch>> {
         Ok(None)
@@ -73,6 +85,13 @@ pub trait Snapshot: Debug + Send + Sync {
     fn as_iceberg(&self) -> Option<&IcebergSnapshot> {
         None
     }
+}
+
+/// The columns of some files, with those in their paths, and when the first and the last of those files were written.
+pub struct FileSchema {
+    pub fields: Fields,
+    pub first_ms: i64,
+    pub last_ms: i64,
 }
 
 /// Tells one snapshot from all others in this process. It keeps the snapshot's address taken, but not its contents.

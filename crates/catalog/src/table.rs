@@ -246,6 +246,10 @@ pub(crate) fn oldest_file_of(pinned: &dyn TableProvider) -> Option<u64> {
     pinned.downcast_ref::<Table>()?.snapshot.oldest_file()
 }
 
+pub(crate) fn snapshot_of(pinned: &dyn TableProvider) -> Option<&dyn Snapshot> {
+    Some(pinned.downcast_ref::<Table>()?.snapshot.as_ref())
+}
+
 /// A figure of a table that was pinned, if its metadata gives that for certain.
 pub fn exact_statistic(pinned: &dyn TableProvider, statistic: ExactStatistic) -> Option<ScalarValue> {
     pinned.downcast_ref::<Table>()?.snapshot.exact_statistic(statistic)

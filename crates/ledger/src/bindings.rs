@@ -11,6 +11,8 @@ use crate::{Ledger, LedgerError};
 
 const BINDING: &str = "binding/";
 const BOUND_NAME: &str = "bound-name/";
+const BOUND_FOLDER: &str = "bound-folder/";
+const REVISION_OF_FOLDERS: &str = "cluster/bound-folders";
 const PAGE: usize = 64;
 /// A larger binding is compressed, to spare etcd, and so that one of thousands of columns fits a value there.
 const MOST_PLAIN_BYTES: usize = 1 << 10;
@@ -27,7 +29,7 @@ fn key_of(name: &str) -> String {
     format!("{BOUND_NAME}{}", hashed(name))
 }
 
-fn table_in(found: &[Pair]) -> Option<String> {
+fn text_in(found: &[Pair]) -> Option<String> {
     found.first().map(|pair| String::from_utf8_lossy(&pair.value).into_owned())
 }
 
@@ -47,7 +49,7 @@ impl Ledger {
     /// The table that was last bound to the name.
     pub async fn table_bound_to(&self, name: &str) -> Result<Option<String>, LedgerError> {
         let [found] = self.kv.read_each([Read::Get(key_of(name))]).await?;
-        Ok(table_in(&found))
+        Ok(text_in(&found))
     }
 
     /// One for each name that the table has been bound to.
@@ -63,7 +65,7 @@ impl Ledger {
         table: &str,
     ) -> Result<(Option<String>, Vec<Bytes>), LedgerError> {
         let [last, found] = self.kv.read_each([Read::Get(key_of(name)), Read::all(&prefix_of(table))]).await?;
-        Ok((table_in(&last), found.into_iter().map(unpack).collect::<Result<_, _>>()?))
+        Ok((text_in(&last), found.into_iter().map(unpack).collect::<Result<_, _>>()?))
     }
 
     /// Stores the binding, an object of JSON. With `has_name`, the table also becomes the last one that was bound to the name.
@@ -79,14 +81,39 @@ impl Ledger {
         self.kv.write(has_name.then(|| Write::Delete(key_of(name))).into_iter().chain([own]).collect()).await
     }
 
+    /// Notes which table was last seen in the folder, or with `None` forgets that.
+    pub async fn bind_folder(&self, folder: &str, note: Option<Bytes>) -> Result<(), LedgerError> {
+        let key = format!("{BOUND_FOLDER}{}", hashed(folder));
+        let own = match note {
+            Some(note) => Write::Put(key, note),
+            None => Write::Delete(key),
+        };
+        let revision = format!("{:032x}", rand::random::<u128>());
+        self.kv.write(vec![own, Write::Put(REVISION_OF_FOLDERS.into(), revision.into())]).await
+    }
+
+    /// It changes after each change of the [folders](Self::bound_folders), so they need not be read again until then.
+    pub async fn revision_of_folders(&self) -> Result<Option<String>, LedgerError> {
+        let [found] = self.kv.read_each([Read::Get(REVISION_OF_FOLDERS.into())]).await?;
+        Ok(text_in(&found))
+    }
+
+    pub async fn bound_folders(&self) -> Result<Vec<Bytes>, LedgerError> {
+        self.find_below(BOUND_FOLDER, |pair| Some(pair.value)).await
+    }
+
     /// What `choose` makes of the bindings of all tables.
     pub async fn find_bindings<T>(&self, choose: impl Fn(&[u8]) -> Option<T>) -> Result<Vec<T>, LedgerError> {
-        let (mut chosen, mut from) = (Vec::new(), BINDING.to_owned());
+        self.find_below(BINDING, |pair| choose(&unpack(pair).ok()?)).await
+    }
+
+    async fn find_below<T>(&self, prefix: &str, choose: impl Fn(Pair) -> Option<T>) -> Result<Vec<T>, LedgerError> {
+        let (mut chosen, mut from) = (Vec::new(), prefix.to_owned());
         loop {
-            let [page] = self.kv.read_each([Read::Range { prefix: BINDING.into(), from, limit: PAGE }]).await?;
+            let [page] = self.kv.read_each([Read::Range { prefix: prefix.into(), from, limit: PAGE }]).await?;
             let Some(last) = page.last() else { return Ok(chosen) };
             from = format!("{}.", last.key);
-            chosen.extend(page.into_iter().filter_map(|pair| choose(&unpack(pair).ok()?)));
+            chosen.extend(page.into_iter().filter_map(&choose));
         }
     }
 }

@@ -33,6 +33,7 @@
 //! | `warehouse/<catalog>[.<position>...]` | The last record that a coordinator has seen in that warehouse's log, since it gave up those up to each position. With `.sample`, a late record's token. | for ever |
 //! | `cluster/spare` | Nothing. It is all that a node of another cluster can write to etcd. | for ever |
 //! | `binding/<table>.<name>`, `bound-name/<name>` | That the access rules have met this table under this name, with its columns; and which had the name last. | until a week after the table is dropped |
+//! | `bound-folder/<folder>`, `cluster/bound-folders` | Which restricted table of a server was last seen in this folder; and a value that changes with any of those. | as long as its binding |
 //! | `cluster/swept.<duty>` | When the collector last did that. | for ever |
 //!
 //! `format` declares the values, in an encoding that every later version can read and add to.

@@ -48,6 +48,7 @@ impl PlanKey {
                 hides_text,
                 hides_files,
                 is_hidden,
+                is_sealed,
                 needs_partition_filter,
                 expansion,
                 policy: None,
@@ -56,6 +57,7 @@ impl PlanKey {
                 return None;
             };
             parts = parts.part("rights", (path, denied, hides_text, hides_files, is_hidden, needs_partition_filter));
+            parts = parts.part("sealed", is_sealed);
             parts = match expansion {
                 Some(expansion) => parts.part("view", &expansion.view),
                 None => {

@@ -143,6 +143,11 @@ pub trait Tables: Send + Sync {
         false
     }
 
+    /// Whether nothing of a reader's may pass into a barrier that this pinned table or view has, or lies directly beneath.
+    fn seals(&self, _table: &TableName) -> bool {
+        false
+    }
+
     /// Those of the statement's session.
     fn guards(&self) -> Option<Guards<'_>> {
         None

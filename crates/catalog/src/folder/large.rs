@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::snapshot::{self, FolderSnapshot};
 use crate::off_thread::off_thread;
-use crate::snapshot::{Found, Search, Snapshot};
+use crate::snapshot::{FileSchema, Found, Search, Snapshot};
 use crate::{listings, statistics};
 
 /// For the planner's estimates.
@@ -96,6 +96,10 @@ impl Snapshot for LargeFolder {
 
     fn oldest_file(&self) -> Option<u64> {
         self.sample.oldest_file()
+    }
+
+    fn file_schemas(&self) -> Vec<FileSchema> {
+        self.sample.file_schemas()
     }
 
     fn partition_columns(&self) -> Vec<usize> {

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::spelling::Spellings;
 use super::{hive, spark};
 use crate::exact::{self, ExactStatistic};
-use crate::snapshot::{Found, Pruned, Search, Snapshot};
+use crate::snapshot::{FileSchema, Found, Pruned, Search, Snapshot};
 use crate::statistics;
 
 type Partitions = Vec<(String, Option<String>)>;
@@ -129,6 +129,23 @@ impl Snapshot for FolderSnapshot {
             Version::Commit(..) => None,
         });
         versions.min().map(|(_, e_tag)| xxh3_64(e_tag.as_bytes()))
+    }
+
+    fn file_schemas(&self) -> Vec<FileSchema> {
+        let in_path = |file: &File| file.data.constants.iter().map(|it| it.column).collect_vec();
+        let written_ms = |file: &File| match file.data.pinned.version {
+            Version::ETag(_, written_ms) => written_ms,
+            Version::Commit(..) => 0,
+        };
+        let runs = self.files.chunk_by(|a, b| a.footer.has_schema_of(&b.footer) && in_path(a) == in_path(b));
+        let times = runs.filter_map(|run| {
+            let partitions = self.columns.iter().filter(|column| run[0].data.constant(column).is_some());
+            let stored = run[0].footer.table_fields();
+            let fields: Fields = stored.iter().cloned().chain(partitions.map(|it| it.field.clone().into())).collect();
+            Some((fields, run.iter().map(written_ms).minmax().into_option()?))
+        });
+        let times = times.into_grouping_map().reduce(|a, _, b| (a.0.min(b.0), a.1.max(b.1)));
+        times.into_iter().map(|(fields, (first_ms, last_ms))| FileSchema { fields, first_ms, last_ms }).collect()
     }
 
     fn partition_columns(&self) -> Vec<usize> {

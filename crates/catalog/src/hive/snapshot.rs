@@ -36,6 +36,8 @@ use crate::statistics;
 
 /// Bounds the memory that planning one scan takes, since it holds the listing.
 const MOST_FILES_IN_A_SCAN: usize = 4_000_000;
+/// A metastore that lists only the names of partitions is asked for the folders of so many, for the access rules.
+const MOST_PARTITIONS_TO_LOCATE: usize = 1000;
 const SAMPLED_PARTITIONS: usize = 3;
 const SAMPLED_FOOTERS: usize = 6;
 const SAMPLED_FOOTERS_OF_LARGE_SCAN: usize = 32;
@@ -283,6 +285,16 @@ impl Snapshot for HiveSnapshot {
 
     fn partition_columns(&self) -> Vec<usize> {
         (self.columns.len() - self.table.description.partition_columns.len()..self.columns.len()).collect()
+    }
+
+    async fn outside_partitions(&self) -> Result<Vec<Address>> {
+        let all = self.partitions.iter().filter(|it| !it.name.is_empty()).collect_vec();
+        let folders = match all.iter().all(|it| it.folder.is_some()) || all.len() > MOST_PARTITIONS_TO_LOCATE {
+            true => all.iter().map(|it| it.folder.clone()).collect(),
+            false => self.table.partitions.folders(&all).await?,
+        };
+        let is_outside = |folder: &Folder| !Path::new(&folder.location).starts_with(self.table.description.root());
+        Ok(folders.into_iter().flatten().filter(is_outside).filter_map(|it| parse_address(&it.location).ok()).collect())
     }
 
     fn hive_partitions(&self) -> Result<Option<RecordBatch>> {

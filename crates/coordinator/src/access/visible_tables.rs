@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_catalog::{
-    Alias, Catalogs, Fingerprint, Found, Lineage, Plan, Procedure, Request, Selection, TableName, View,
+    Alias, Catalogs, Fingerprint, Found, Lineage, Matters, Plan, Procedure, Request, Selection, TableName, View,
 };
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
@@ -16,7 +16,7 @@ use holdfast_sql::statement::guards::Guards;
 use holdfast_sql::{CatalogEntry, Definer, Policy, Tables, WriteTarget, catalog_to_write, is_own};
 use parking_lot::Mutex;
 
-use super::bindings::{Bindings, Occasion, Past};
+use super::bindings::{Bindings, Occasion, Past, Source, is_broken};
 use super::rules::{Right, Rights, Rules, Verdict};
 use crate::history::{self, History};
 use crate::planning::Seat;
@@ -40,6 +40,8 @@ pub struct VisibleTables<'a> {
     occasion: Occasion,
     /// Of the tables that the statement has pinned or writes, with whoever's rights: the others that have the same files.
     aliases: Arc<Mutex<HashMap<TableName, Vec<Alias>>>>,
+    /// Of the same tables: those that have only some of their files, or that were found by a former name.
+    sources: Arc<Mutex<HashMap<TableName, Vec<Source>>>>,
     /// Of the same tables. A name has several if it was looked up again, and may have met another table then.
     sightings: Arc<Mutex<HashMap<TableName, Vec<Sighting>>>>,
     /// Each column of those that lacks a right because of a former name, with this user's rights.
@@ -67,6 +69,7 @@ impl<'a> VisibleTables<'a> {
             fingerprint: None,
             occasion: Occasion::Use,
             aliases: Arc::default(),
+            sources: Arc::default(),
             sightings: Arc::default(),
             withheld: Mutex::default(),
         }
@@ -116,6 +119,9 @@ impl<'a> VisibleTables<'a> {
     /// By all the names that the table is known to have or to have had, if it gives this right.
     fn verdict<'r>(&self, rights: &'r Rights, right: Right, name: &TableName) -> Option<Verdict<'r>> {
         let mut verdict = rights.on_table(right, name, &self.aliases_of(name))?;
+        for source in self.sources.lock().get(name).into_iter().flatten() {
+            verdict = rights.with_source(verdict, name, source);
+        }
         for sighting in self.sightings.lock().get(name).into_iter().flatten() {
             verdict = rights.with_former_names(verdict, name, &sighting.past);
             for (alias, past) in &sighting.of_aliases {
@@ -133,14 +139,19 @@ impl<'a> VisibleTables<'a> {
         self.aliases_of(name).into_iter().map(|alias| alias.name).collect()
     }
 
+    /// Those, and the present and former names of its sources.
+    fn names_of_its_files(&self, name: &TableName) -> Vec<TableName> {
+        let mut names = self.other_names(name);
+        for Source { names: present, past } in self.sources.lock().get(name).into_iter().flatten() {
+            names.extend(present.iter().chain(past.former_names.iter().map(|it| &it.name)).cloned());
+        }
+        names
+    }
+
     async fn add_sighting(&self, name: &TableName, past: Past, found: Found) -> Result<(), QueryError> {
         let (twins, mut of_aliases) = (self.bindings().with_twins(name.clone()), Vec::new());
         for alias in self.other_names(name).into_iter().filter(|it| !it.table.is_empty() && !twins.contains(it)) {
-            // No later read waits for a server. The survey has seen those of its tables that can be aliases.
-            let past = match self.service.catalogs.get(&alias.catalog).is_some_and(|catalog| catalog.is_server()) {
-                true => self.bindings().last_known(&alias).await?,
-                false => self.bindings().look(&alias, &[], Occasion::Use).await?,
-            };
+            let past = self.bindings().of_alias(&alias).await?;
             of_aliases.push((alias, past));
         }
         for loss in self.rights.losses(name, &past) {
@@ -154,6 +165,24 @@ impl<'a> VisibleTables<'a> {
                 self.withheld.lock().extend(columns.map(|(column, _)| (name.clone(), column.clone(), right)));
             }
         }
+        Ok(())
+    }
+
+    async fn add_tables_with_its_files(
+        &self,
+        name: &TableName,
+        pinned: Option<&dyn TableProvider>,
+        found: &Found,
+        matters: Matters<'_>,
+    ) -> Result<(), QueryError> {
+        let (aliases, sources) = self.bindings().sharing_files(name, pinned, found, matters).await?;
+        self.add_aliases(name, aliases);
+        for (other, _) in sources.iter().flat_map(|source| self.rights.of_source(name, source)) {
+            let remedy = format!("add renamed_from = ['{}.{}'] to its own rule", other.schema, other.table);
+            let loss = format!("it is under the rule for {other}; to end that, {remedy}");
+            tracing::warn!(table = %name, user = self.name, loss, "an access rule has followed a table's files");
+        }
+        self.sources.lock().entry(name.clone()).or_default().extend(sources);
         Ok(())
     }
 
@@ -335,16 +364,23 @@ impl Tables for VisibleTables<'_> {
         };
         let (readers, mut found) = (self.rules.of(self.reader), Found::default());
         let pinned = catalog.pin_and_locate(&name.schema, &name.table, selection, &mut found).await;
-        if let Some(location) = found.location.clone().filter(|_| !matches!(pinned, Ok(None))) {
+        if found.location.is_some() && !matches!(pinned, Ok(None)) {
             // The reader's rights decide whether a view is a barrier.
             let matters =
                 |alias: &Alias| [&self.rights, &readers].iter().any(|rights| rights.may_lose(Right::Read, name, alias));
-            self.add_aliases(name, catalogs.aliases(name, location, &matters).await?);
+            // A table about a table has the bounds of the current files.
+            let files = match selection {
+                Selection::Metadata(kind) if kind.reads_manifests() && pinned.is_ok() => {
+                    catalog.pin(&name.schema, &name.table, &Selection::Current).await.map_err(|it| it.concealed())?
+                }
+                _ => pinned.clone().ok().flatten(),
+            };
+            self.add_tables_with_its_files(name, files.as_deref(), &found, &matters).await?;
             self.check_read(name, selection).map_err(|denied| {
                 QueryError::new(denied.code, format!("{}, since its files are also another table's", denied.message))
             })?;
         }
-        let (bindings, others) = (self.bindings(), self.other_names(name));
+        let (bindings, others) = (self.bindings(), self.names_of_its_files(name));
         // Only a table that is pinned as it is now can be bound by that pin.
         match (&pinned, selection) {
             (Ok(None), _) | (Ok(Some(_)), Selection::Current) => {}
@@ -371,7 +407,17 @@ impl Tables for VisibleTables<'_> {
     async fn find_aliases(&self, table: &TableName) -> Result<(), QueryError> {
         let matters = |alias: &Alias| self.rights.may_lose(Right::Write, table, alias);
         self.add_aliases(table, self.reach(&table.catalog)?.aliases_by_name(table, &matters).await?);
-        let past = self.bindings().look(table, &self.other_names(table), Occasion::Use).await?;
+        if let Some(catalog) = self.service.catalogs.get(&table.catalog)
+            && self.bindings().may_have_sources(&matters)
+        {
+            // A table that cannot be read shows no imported row, and may yet be dropped.
+            let pinned = match catalog.pin(&table.schema, &table.table, &Selection::Current).await {
+                Err(error) if !is_broken(&error) => return Err(error.concealed()),
+                pinned => pinned.ok().flatten(),
+            };
+            self.add_tables_with_its_files(table, pinned.as_deref(), &Found::default(), &matters).await?;
+        }
+        let past = self.bindings().look(table, &self.names_of_its_files(table), Occasion::Use).await?;
         self.add_sighting(table, past, Found::default()).await
     }
 
@@ -494,12 +540,22 @@ impl Tables for VisibleTables<'_> {
             rights => (owner.to_owned(), rights),
         };
         let (rules, aliases, sightings) = (self.rules.clone(), self.aliases.clone(), self.sightings.clone());
-        Some(Box::new(Self { name, rights, rules, aliases, sightings, withheld: Mutex::default(), ..*self }))
+        let (sources, withheld) = (self.sources.clone(), Mutex::default());
+        Some(Box::new(Self { name, rights, rules, aliases, sources, sightings, withheld, ..*self }))
     }
 
     fn hides_any_of(&self, name: &TableName) -> bool {
         let is_open = self.is_sure(name) && self.on_table(Right::Read, name).is_some_and(|it| it.hides_nothing());
         !self.reader.admin && (!is_open || is_own(name))
+    }
+
+    fn seals(&self, name: &TableName) -> bool {
+        let mut names = [vec![name.clone()], self.names_of_its_files(name)].concat();
+        let former = |past: &Past| past.former_names.iter().map(|it| it.name.clone()).collect::<Vec<_>>();
+        for Sighting { past, of_aliases, .. } in self.sightings.lock().get(name).into_iter().flatten() {
+            names.extend(of_aliases.iter().map(|(_, past)| past).chain([past]).flat_map(former));
+        }
+        names.iter().any(|name| self.rights.seal(name))
     }
 
     fn guards(&self) -> Option<Guards<'_>> {

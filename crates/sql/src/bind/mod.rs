@@ -82,6 +82,8 @@ pub struct PinnedTable {
     pub hides_files: bool,
     /// Whether a view names it that may read more of it than the query's user.
     pub is_hidden: bool,
+    /// Whether no condition may cross a barrier around it, not even to prune files.
+    pub is_sealed: bool,
     /// Whether the session forbids a scan of all its partitions.
     pub needs_partition_filter: bool,
     /// Present if it is a view.

@@ -23,6 +23,8 @@ use crate::syntax::ast::{Expr, Query, QueryBody, Span};
 pub struct PinnedPolicy {
     pub filters: Vec<PinnedExpression>,
     pub masks: Vec<(String, PinnedExpression)>,
+    /// Whether not even a comparison may cross its barrier.
+    pub is_sealed: bool,
 }
 
 pub struct PinnedExpression {
@@ -87,7 +89,7 @@ impl Binder<'_> {
         }
         let shown = self.define(plan, Vec::new(), values)?;
         fields.iter_mut().zip(shown.fields).for_each(|(field, shown)| field.column = shown.column);
-        Ok(Relation { plan: behind_barrier(shown.plan, &mut self.ids)?, fields })
+        Ok(Relation { plan: behind_barrier(shown.plan, policy.is_sealed, &mut self.ids)?, fields })
     }
 
     fn in_type_of(&self, field: &Field, mask: Typed, span: Span) -> Result<Typed> {

@@ -108,6 +108,7 @@ impl Binder<'_> {
         self.scan(
             &PinnedTable {
                 is_hidden: false,
+                is_sealed: false,
                 needs_partition_filter: false,
                 expansion: None,
                 policy: None,

@@ -68,7 +68,8 @@ impl<'a> Binder<'a> {
         let values = values.try_collect()?;
         let mut relation = self.define(rows.plan, Vec::new(), values)?;
         if is_barrier {
-            relation.plan = behind_barrier(relation.plan, &mut self.ids)?;
+            let is_sealed = named.is_sealed || expansion.tables.values().any(|it| it.is_hidden && it.is_sealed);
+            relation.plan = behind_barrier(relation.plan, is_sealed, &mut self.ids)?;
         }
         for (field, (name, _)) in relation.fields.iter_mut().zip(declared) {
             (field.name, field.table) = (Some(Ident::new(name, span)), Arc::clone(&named.path));

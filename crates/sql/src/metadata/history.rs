@@ -34,6 +34,7 @@ pub async fn expand_history(
         hides_text: false,
         hides_files: false,
         is_hidden: user.hides_any_of(name),
+        is_sealed: false,
         needs_partition_filter: false,
         expansion: None,
         policy: None,

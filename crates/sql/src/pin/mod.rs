@@ -119,8 +119,9 @@ impl Pins<'_> {
             };
             let path = [&name.catalog, &name.schema, &mention.name.last().name].map(String::clone).into();
             let columns = provider.schema().fields().iter().map(|field| field.name().to_lowercase()).collect_vec();
+            let is_sealed = tables.seals(name) || reader.user.seals(name);
             let policy = match (!is_own(name)).then(|| tables.policy(name, &columns)).flatten() {
-                Some(policy) => Some(self.policy(name, policy, reader.user, context).await?),
+                Some(policy) => Some(self.policy(name, policy, is_sealed, reader.user, context).await?),
                 None => None,
             };
             let denied = columns.into_iter().filter(|it| !is_own(name) && !tables.shows_column(name, it)).collect_vec();
@@ -144,6 +145,7 @@ impl Pins<'_> {
                 provider,
                 denied,
                 is_hidden,
+                is_sealed,
                 hides_text,
                 hides_files,
                 expansion,

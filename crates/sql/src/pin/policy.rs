@@ -17,6 +17,7 @@ impl Pins<'_> {
         &'s mut self,
         name: &'s TableName,
         policy: Policy,
+        is_sealed: bool,
         user: &'s dyn Tables,
         context: &'s Context,
     ) -> BoxFuture<'s, Result<PinnedPolicy, QueryError>> {
@@ -28,7 +29,7 @@ impl Pins<'_> {
             for (column, mask) in policy.masks {
                 masks.push((column, self.expression(mask, user, context).await?));
             }
-            Ok(PinnedPolicy { filters, masks })
+            Ok(PinnedPolicy { filters, masks, is_sealed })
         };
         Box::pin(async move {
             pinned.await.map_err(|error: QueryError| match error.code.retryable() {

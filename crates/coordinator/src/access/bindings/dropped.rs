@@ -6,7 +6,7 @@ use holdfast_catalog::{Found, TableName};
 use holdfast_protocol::QueryError;
 use itertools::Itertools;
 
-use super::{Binding, Bindings, Occasion, key};
+use super::{Binding, Bindings, Occasion, decode, key, table_name};
 
 /// For so long a table that is made under a dropped one's name is compared with that.
 const DROPPED_IS_KEPT: Duration = Duration::from_secs(7 * 86_400);
@@ -26,7 +26,8 @@ impl Bindings<'_> {
     pub async fn forget_dropped(self) -> Result<(), QueryError> {
         let ledger = &self.service.ledger;
         let cutoff_us = ledger.clock().us_before(DROPPED_IS_KEPT);
-        let marked = |bytes: &[u8]| Binding::decode(bytes).ok().and_then(|it| Some((it.dropped_at_us?, it.table)));
+        let marked = |bytes: &[u8]| decode::<Binding>(bytes).ok().and_then(|it| Some((it.dropped_at_us?, it.table)));
+        let mut forgotten = Vec::new();
         for (dropped_at_us, table) in ledger.find_bindings(marked).await? {
             if dropped_at_us >= cutoff_us && self.is_last_under_any_name(&table).await? {
                 continue;
@@ -39,9 +40,10 @@ impl Bindings<'_> {
             let is_dropped = |binding: &Binding| binding.dropped_at_us == Some(dropped_at_us);
             for binding in all.iter().filter(|_| all.iter().any(is_dropped)).sorted_by_key(|it| is_dropped(it)) {
                 ledger.unbind(&binding.table, &key(&binding.name)).await?;
+                forgotten.push(binding.table.clone());
             }
         }
-        Ok(())
+        self.unbind_folders(&forgotten).await
     }
 
     async fn is_last_under_any_name(self, table: &str) -> Result<bool, QueryError> {
@@ -52,8 +54,4 @@ impl Bindings<'_> {
         }
         Ok(false)
     }
-}
-
-fn table_name([catalog, schema, table]: &[String; 3]) -> TableName {
-    TableName::new(catalog, schema, table)
 }

@@ -7,6 +7,7 @@
 //! A binding takes nothing away by itself. So an edit of the file takes effect at once, and makes no rename forgotten.
 
 mod dropped;
+mod folders;
 mod names;
 
 use std::collections::BTreeSet;
@@ -15,8 +16,10 @@ use datafusion::catalog::TableProvider;
 use holdfast_catalog::{Found, Lineage, Location, TableName};
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::folders::Source;
 use super::rules::Rules;
 use crate::service::QueryService;
 
@@ -38,6 +41,9 @@ struct Binding {
     /// The rules that allowed it when it was last seen under this name. One may be moved to its next name.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     grants: Vec<Grant>,
+    /// Of a server's table that a rule restricts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    folder: Option<String>,
     /// Absent until a rule depends on the columns.
     columns: Option<Lineage>,
     /// Rises with each change of `columns`, under whichever of the table's names.
@@ -66,11 +72,11 @@ impl Binding {
     fn is_beside(&self, other: &Self) -> bool {
         self.beside.contains(&other.name) || other.beside.contains(&self.name)
     }
+}
 
-    fn decode(bytes: &[u8]) -> Result<Self, QueryError> {
-        let unreadable = |error| format!("the ledger has a binding of the access rules that cannot be read: {error}");
-        serde_json::from_slice(bytes).map_err(|error| QueryError::new(ErrorCode::Internal, unreadable(error)))
-    }
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, QueryError> {
+    let unreadable = |error| format!("the ledger has a binding of the access rules that cannot be read: {error}");
+    serde_json::from_slice(bytes).map_err(|error| QueryError::new(ErrorCode::Internal, unreadable(error)))
 }
 
 /// What the rules must know of a table beside its present names.
@@ -180,7 +186,7 @@ impl Bindings<'_> {
         let (ledger, own_name) = (&self.service.ledger, self.least_twin(name));
         let table = found.lasting_id().await.unwrap_or_else(|| key(&own_name));
         let (last, stored) = ledger.name_and_bindings(&key(&own_name), &table).await?;
-        let stored: Vec<_> = stored.iter().map(|bytes| Binding::decode(bytes)).try_collect()?;
+        let stored: Vec<Binding> = stored.iter().map(|bytes| decode(bytes)).try_collect()?;
         let (mut own, others): (Vec<_>, Vec<_>) = stored.into_iter().partition(|it| it.name == own_name);
         let before = own.pop();
 
@@ -230,11 +236,15 @@ impl Bindings<'_> {
         }
         self.note_earlier_names(&mut binding, &others, &name.catalog);
         binding.dropped_at_us = None;
+        if names.iter().any(|name| self.rules.restrict(name)) {
+            binding.folder = self.folder_of(name, found).or(binding.folder);
+        }
 
         for alive in others.iter().filter(|other| other.dropped_at_us.is_some()) {
             self.store(&Binding { dropped_at_us: None, ..alive.clone() }, false).await?;
         }
         if before.as_ref() != Some(&binding) || last.as_ref() != Some(&binding.table) {
+            self.bind_folder(&binding).await?;
             self.store(&binding, true).await?;
         }
         Ok(self.past(binding, &others))
@@ -256,15 +266,13 @@ impl Bindings<'_> {
             };
             twins.iter().map(former).collect_vec()
         });
-        Past {
-            former_names: former.collect(),
-            columns: own.columns.unwrap_or_default(),
-            vacant_names: own.vacant_names,
-        }
+        let (former_names, mut columns) = (former.collect(), own.columns.unwrap_or_default());
+        self.rules.restore_names(&mut columns);
+        Past { former_names, columns, vacant_names: own.vacant_names }
     }
 
     async fn stored(self, table: &str) -> Result<Vec<Binding>, QueryError> {
-        self.service.ledger.bindings_of(table).await?.iter().map(|bytes| Binding::decode(bytes)).collect()
+        self.service.ledger.bindings_of(table).await?.iter().map(|bytes| decode(bytes)).collect()
     }
 
     async fn store(self, binding: &Binding, has_name: bool) -> Result<(), QueryError> {
@@ -290,8 +298,12 @@ impl Bindings<'_> {
 }
 
 /// Whether the fault is the table's own, and not one of reaching it.
-fn is_broken(error: &QueryError) -> bool {
+pub fn is_broken(error: &QueryError) -> bool {
     error.code == ErrorCode::SnapshotGone || !error.code.retryable() && error.code != ErrorCode::PermissionDenied
+}
+
+fn table_name([catalog, schema, table]: &[String; 3]) -> TableName {
+    TableName::new(catalog, schema, table)
 }
 
 /// A schema's name may have dots in it.

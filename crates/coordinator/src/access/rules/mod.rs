@@ -7,7 +7,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;
 
 use holdfast_catalog::{Alias, TableName};
-use holdfast_net::{SetupError, User, matches_pattern, watch_file};
+use holdfast_net::{SetupError, User, matches_pattern, watch_rights};
 use holdfast_sql::{Policy, RuleExpression};
 use itertools::Itertools;
 use serde::Deserialize;
@@ -19,6 +19,9 @@ use tokio::sync::watch;
 pub struct Rules {
     group: Vec<Group>,
     rule: Vec<Rule>,
+    /// Two texts of the file, if only what both allow is allowed. `rule` then has the rules of both.
+    #[serde(skip)]
+    texts: Vec<Arc<Rules>>,
 }
 
 #[derive(Debug, Hash, Deserialize)]
@@ -62,6 +65,12 @@ pub struct Rule {
     /// Expressions in SQL, likewise, by the exact names of their columns.
     #[serde(default)]
     masks: BTreeMap<String, String>,
+    /// Whether no condition of the reader's may prune the files beneath the filter, or beneath a view of the table. That
+    /// keeps a query's time and shape from telling of hidden rows. It is off by default, since each query then scans all
+    /// that its reader may see. Turn it on where a range of values is itself a secret.
+    /// See journal/bugs/security-pruning-shows-in-metrics.md.
+    #[serde(default)]
+    sealed: bool,
     /// The names of columns that mean what they mean now, although they may have passed from one column to another.
     #[serde(default)]
     reused_names: Vec<String>,
@@ -142,16 +151,21 @@ impl Name {
 pub fn watch(path: Option<&Path>) -> Result<watch::Receiver<Arc<Rules>>, SetupError> {
     match path {
         Some(path) => {
-            watch_file("--access", path, |text| toml::from_str(text).map(Arc::new).map_err(|it| it.to_string()))
+            let parse = |text: &str| toml::from_str(text).map(Arc::new).map_err(|it| it.to_string());
+            watch_rights("--access", path, parse, |old, new| Some(Arc::new(Rules::intersection(old, new))))
         }
         None => {
             let everybody_reads = Rule { allow: vec![Right::Read], ..Rule::default() };
-            Ok(watch::channel(Arc::new(Rules { group: Vec::new(), rule: vec![everybody_reads] })).1)
+            Ok(watch::channel(Arc::new(Rules { rule: vec![everybody_reads], ..Rules::default() })).1)
         }
     }
 }
 
 impl Rules {
+    fn intersection(old: Arc<Self>, new: Arc<Self>) -> Self {
+        Self { group: Vec::new(), rule: [&old.rule[..], &new.rule].concat(), texts: vec![old, new] }
+    }
+
     /// The same on each node of this build that has the same rules.
     pub fn digest(&self) -> u64 {
         BuildHasherDefault::<DefaultHasher>::default().hash_one(self)
@@ -169,6 +183,9 @@ impl Rules {
 
     /// The groups that this file puts a user in.
     pub fn groups_of(&self, user: &str) -> Vec<&String> {
+        if let [old, new] = &self.texts[..] {
+            return old.groups_of(user).into_iter().filter(|group| new.groups_of(user).contains(group)).collect();
+        }
         let has_user = |group: &&Group| group.users.iter().any(|pattern| matches_pattern(pattern, user));
         self.group.iter().filter(has_user).map(|group| &group.name).collect()
     }
@@ -183,6 +200,9 @@ impl Rules {
     pub fn of(&self, user: &User) -> Rights {
         if user.admin {
             return Rights::all();
+        }
+        if let [old, new] = &self.texts[..] {
+            return old.of(user).and(new.of(user));
         }
         let subject = Arc::new(Subject { user: user.name.clone(), groups: self.all_groups_of(user) });
         let names_user = |patterns: &[String]| patterns.iter().any(|pattern| matches_pattern(pattern, &user.name));
@@ -292,6 +312,14 @@ impl Rights {
     /// The verdict on the table, if it gives this right.
     pub fn on_table(&self, right: Right, name: &TableName, aliases: &[Alias]) -> Option<Verdict<'_>> {
         self.joint_verdict(name, aliases, Rule::fits_table).filter(|verdict| verdict.allows(right))
+    }
+
+    /// Whether a rule that may decide on the table is sealed, whether or not it allows anything.
+    pub fn seal(&self, name: &TableName) -> bool {
+        self.0.iter().any(|candidates| {
+            let fitting = candidates.iter().filter(|it| it.rule.fits_table(name));
+            fitting.take_while_inclusive(|it| !it.is_certain).any(|it| it.rule.sealed)
+        })
     }
 
     /// Whether the first rule for all of the schema lets it be made or dropped.

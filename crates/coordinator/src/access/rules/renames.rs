@@ -3,12 +3,12 @@
 use std::collections::HashSet;
 use std::sync::LazyLock;
 
-use holdfast_catalog::{ColumnLineage, Shift, TableName};
+use holdfast_catalog::{ColumnLineage, Lineage, Shift, TableName};
 use holdfast_net::matches_pattern;
 use itertools::Itertools;
 
-use super::{Right, Rights, Rule, Rules, Subject, Verdict};
-use crate::access::bindings::{FormerName, Grant, Past};
+use super::{Right, Rights, Rule, Rules, Subject, Verdict, fold};
+use crate::access::bindings::{FormerName, Grant, Past, Source};
 
 /// dbt builds each model under its name with the first of these added, and sets the last build aside under the second.
 const DBT_SUFFIXES: [&str; 2] = ["__dbt_tmp", "__dbt_backup"];
@@ -145,6 +145,14 @@ impl Rules {
         patterns.map(|pattern| usize::from(pattern.fits(column))).chain(words).collect()
     }
 
+    /// Gives the columns back those former names that were thinned before a rule withheld them.
+    pub fn restore_names(&self, columns: &mut Lineage) {
+        let hidden = self.rule.iter().flat_map(|rule| rule.hidden_columns.iter().chain(&rule.read_only_columns));
+        let masked = self.rule.iter().flat_map(|rule| rule.masks.keys()).map(|name| fold(name)).collect_vec();
+        let patterns = hidden.map(|pattern| &pattern.0).chain(&masked).map(String::as_str).unique().collect_vec();
+        columns.restore_names(&patterns, |pattern, name| matches_pattern(pattern, &fold(name)));
+    }
+
     /// The texts of all filters and masks.
     pub fn expressions(&self) -> Vec<&String> {
         self.rule.iter().flat_map(|rule| rule.filter.iter().chain(rule.masks.values())).unique().collect()
@@ -163,6 +171,26 @@ impl Rights {
     pub fn with_former_names<'a>(&'a self, verdict: Verdict<'a>, name: &TableName, past: &Past) -> Verdict<'a> {
         let following = past.former_names.iter().flat_map(|former| self.following(former, name, past));
         Verdict(verdict.0.into_iter().chain(following).collect())
+    }
+
+    /// Adds the rules for a table that has some of the same files.
+    pub fn with_source<'a>(&'a self, verdict: Verdict<'a>, name: &TableName, source: &Source) -> Verdict<'a> {
+        Verdict(verdict.0.into_iter().chain(self.of_source(name, source).into_iter().map(|(_, rule)| rule)).collect())
+    }
+
+    /// Those rules, each with the name that it is for. They follow the files as they would follow a table to a second
+    /// name. But nothing that is written under this one changes the source, so only rules that limit reading count.
+    pub fn of_source<'s>(&self, name: &TableName, source: &'s Source) -> Vec<(&'s TableName, &Rule)> {
+        let Source { names, past } = source;
+        let counts = |former: &&FormerName| names.iter().any(|name| !self.following(former, name, past).is_empty());
+        let rules = names.iter().chain(past.former_names.iter().filter(counts).map(|it| &it.name)).flat_map(|other| {
+            let (twins, grants) = Default::default();
+            let (is_second, is_inherited, is_of_another_schema) = (true, false, false);
+            let second =
+                FormerName { name: other.clone(), twins, is_inherited, is_second, is_of_another_schema, grants };
+            self.following(&second, name, &Past::default()).into_iter().map(move |rule| (other, rule))
+        });
+        rules.filter(|(_, rule)| !(rule.allows(Right::Read) && rule.hides_nothing())).collect()
     }
 
     /// For the log: what these rights lack on the table because of its past, and how to give it.

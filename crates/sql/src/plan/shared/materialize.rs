@@ -183,7 +183,8 @@ impl Plans {
         let mut kept = Vec::new();
         for (shared, plan) in optimized.into_iter().rev() {
             let Some(mut demand) = wanted.remove(&shared.id) else { continue };
-            let is_sealed = shared.is_barrier() && fails_on_hidden_rows(&plan);
+            let is_sealed = SharedTable::of(&shared.scan)
+                .is_some_and(|table| table.is_barrier && (table.is_sealed || fails_on_hidden_rows(&plan)));
             if shared.is_barrier() {
                 demand.retain(|position, condition| !is_sealed && may_cross(condition, &plan, position));
             }

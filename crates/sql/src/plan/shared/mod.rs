@@ -44,6 +44,8 @@ pub struct SharedTable {
     is_summary: bool,
     /// Whether it is a view that leaves out what its reader may not see. See [`barrier`].
     is_barrier: bool,
+    /// Whether a rule lets nothing cross that barrier.
+    is_sealed: bool,
     may_fail: bool,
     /// With every shared subplan in it copied in.
     operators: usize,
@@ -62,9 +64,9 @@ pub(super) fn share_summary(plan: LogicalPlan, ids: &mut ColumnIds) -> Result<Lo
 }
 
 /// The same rows and columns, but no rule can see how they are made.
-pub fn behind_barrier(plan: LogicalPlan, ids: &mut ColumnIds) -> Result<LogicalPlan> {
+pub fn behind_barrier(plan: LogicalPlan, is_sealed: bool, ids: &mut ColumnIds) -> Result<LogicalPlan> {
     let names = plan.schema().columns();
-    mention_as(&scan(SharedTable { is_barrier: true, ..SharedTable::new(plan, ids)? }, ids)?, names)
+    mention_as(&scan(SharedTable { is_barrier: true, is_sealed, ..SharedTable::new(plan, ids)? }, ids)?, names)
 }
 
 /// The rows of a shared plan, with its columns in their order under fresh names.
@@ -126,6 +128,7 @@ impl SharedTable {
             is_in_expression: false,
             is_summary: false,
             is_barrier: false,
+            is_sealed: false,
             operators,
             estimate: OnceLock::new(),
         })

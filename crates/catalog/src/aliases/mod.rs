@@ -1,9 +1,12 @@
 //! The other names of a table. Access rules go by names, so they must hear of each.
 
+mod imports;
+
 use std::collections::{HashMap, HashSet};
 use std::path::{Component, Path, PathBuf};
 use std::{fs, io};
 
+use datafusion::catalog::TableProvider;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, internal};
@@ -52,7 +55,27 @@ pub(crate) struct Place {
     pub table: TableName,
     pub address: Address,
     pub is_linked: bool,
+    /// Whether the table has imported it, perhaps from a table of its own catalog.
+    pub is_imported: bool,
     may_be_part: bool,
+}
+
+/// The tables that have files in some of a table's places, as far as their catalogs can tell.
+#[derive(Default)]
+pub struct Sharing {
+    pub aliases: Vec<Alias>,
+    places: Vec<Place>,
+}
+
+impl Sharing {
+    /// Whether a table in this real folder is among them too, whatever it is called by now.
+    pub fn reaches(&self, folder: &Address) -> bool {
+        self.places.iter().any(|place| place.may_be_part && place.overlaps(folder))
+    }
+
+    pub fn reaches_any(&self) -> bool {
+        self.places.iter().any(|place| place.may_be_part)
+    }
 }
 
 impl Place {
@@ -91,23 +114,47 @@ impl Catalogs {
     }
 
     /// The tables that share files with the one at `location`.
-    pub async fn aliases(&self, table: &TableName, location: Location, matters: Matters<'_>) -> Result<Vec<Alias>> {
+    pub async fn aliases(&self, table: &TableName, location: Location, matters: Matters<'_>) -> Result<Sharing> {
         if !self.any_matters(matters) {
-            return Ok(Vec::new());
+            return Ok(Sharing::default());
         }
         let name = table.clone();
         let find = move || all_places(&name, &location);
         let places: Vec<_> = on_disk(find).await.map_err(|error| untold(&table.catalog, error))?;
-        Ok(self.tables_at(&places, matters).await?.into_values().flatten().collect())
+        self.sharing(places, matters).await
     }
 
-    /// The same for a table that is not pinned.
+    /// The tables from which a pinned one has imported files.
+    pub async fn sources(
+        &self,
+        table: &TableName,
+        pinned: &dyn TableProvider,
+        matters: Matters<'_>,
+    ) -> Result<Sharing> {
+        let Some(catalog) = self.get(&table.catalog) else { return Ok(Sharing::default()) };
+        let imported = imports::of(pinned, &catalog.readers.storage).await;
+        let (imported, table) = (imported.map_err(QueryError::concealed)?, table.clone());
+        if imported.is_empty() {
+            return Ok(Sharing::default());
+        }
+        let place = move |address: &Address| {
+            let (table, address) = (table.clone(), address.real());
+            Place { table, address, is_linked: false, is_imported: true, may_be_part: true }
+        };
+        self.sharing(on_disk(move || Ok(imported.iter().map(place).collect())).await?, matters).await
+    }
+
+    async fn sharing(&self, places: Vec<Place>, matters: Matters<'_>) -> Result<Sharing> {
+        Ok(Sharing { aliases: self.tables_at(&places, matters).await?.into_values().flatten().collect(), places })
+    }
+
+    /// The [aliases](Self::aliases) of a table that is not pinned.
     pub async fn aliases_by_name(&self, table: &TableName, matters: Matters<'_>) -> Result<Vec<Alias>> {
         let Some(catalog) = self.get(&table.catalog).filter(|_| self.any_matters(matters)) else {
             return Ok(Vec::new());
         };
         match catalog.locate(&table.schema, &table.table).await? {
-            Some(location) => self.aliases(table, location, matters).await,
+            Some(location) => Ok(self.aliases(table, location, matters).await?.aliases),
             None => Ok(Vec::new()),
         }
     }
@@ -170,7 +217,8 @@ fn own_places(table: &TableName, location: &Location) -> Vec<Place> {
         Location::Folder(folder) => (folder, true),
         Location::Iceberg(folder) => (folder, false),
     };
-    let place = |address, is_linked| Place { table: table.clone(), address, is_linked, may_be_part };
+    let place =
+        |address, is_linked| Place { table: table.clone(), address, is_linked, is_imported: false, may_be_part };
     let Some(path) = path_of(folder) else { return vec![place(folder.real(), false)] };
     let (mut above, mut beyond) = (Vec::new(), Vec::new());
     let parent = resolve(PathBuf::new(), path.parent().unwrap_or(&path), &mut above);
@@ -192,7 +240,8 @@ fn linked_places(table: &TableName, location: &Location) -> io::Result<Vec<Place
     let Some(path) = path_of(folder) else { return Ok(Vec::new()) };
     let mut passed = Vec::new();
     let targets = targets_within(resolve(PathBuf::new(), &path, &mut Vec::new()), &mut passed)?;
-    let place = |address| Place { table: table.clone(), address, is_linked: true, may_be_part: true };
+    let place =
+        |address| Place { table: table.clone(), address, is_linked: true, is_imported: false, may_be_part: true };
     Ok(passed.iter().unique().chain(&targets).filter_map(|path| nearest_address(path)).map(place).collect())
 }
 

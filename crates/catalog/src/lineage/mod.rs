@@ -13,11 +13,12 @@
 //!
 //! Values are never looked at, so a column that is filled with a copy of another is a new one.
 //!
-//! A table that is rebuilt with ever new names would gather them without end. So of names that the rules treat alike
-//! only a few are kept: any one of them has the same effect as all.
+//! [`files`] finds the renames among the files of one folder, and [`thinning`] bounds what is kept.
+
+mod files;
+mod thinning;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::ops::RangeInclusive;
 
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::catalog::TableProvider;
@@ -28,14 +29,13 @@ use iceberg::spec::{NestedFieldRef, Schema};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::table::{iceberg_metadata_of, oldest_file_of, partition_columns_of};
+use self::files::{Group, follow_renames, has_new_columns};
+use self::thinning::{Room, Thinned, quota};
+use crate::table::{iceberg_metadata_of, oldest_file_of, partition_columns_of, snapshot_of};
 use crate::write::fields_within;
 use crate::write::types::to_sql;
 
-/// Of the former names that the rules treat alike, the columns share room for this many, and each has room for a few.
-const MOST_FORMER_NAMES: usize = 8192;
-const FORMER_NAMES_OF_EACH: RangeInclusive<usize> = 4..=128;
-/// Of those that the rules treat alike.
+/// Of the dropped columns that the rules treat alike.
 const MOST_DROPPED: usize = 256;
 
 /// Which parts of the rules concern a column of this name. Names with equal answers are treated alike.
@@ -50,6 +50,8 @@ pub struct Lineage {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     oldest_file: Option<u64>,
     columns: Vec<ColumnLineage>,
+    #[serde(default, skip_serializing_if = "Thinned::is_empty")]
+    thinned: Thinned,
 }
 
 /// Of a column or a nested field. All names are in lower case.
@@ -64,6 +66,9 @@ pub struct ColumnLineage {
     /// The other names that its values have had, or may have had.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub former_names: BTreeSet<String>,
+    /// It may also have had any of the thinned names of these families.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    thinned_families: BTreeSet<String>,
     /// Whether it has taken the position of another.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     has_moved: bool,
@@ -82,6 +87,9 @@ pub struct ColumnLineage {
     stays_last: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     fields: Vec<ColumnLineage>,
+    /// Of its fields.
+    #[serde(skip_serializing_if = "Thinned::is_empty")]
+    thinned: Thinned,
 }
 
 /// A way in which SQL that was written for a table's earlier columns may now read other values.
@@ -121,20 +129,21 @@ impl Lineage {
 
     /// Adds what follows if this table is a rebuild of `predecessor`.
     pub fn succeed(&mut self, predecessor: &Self, concerns: Concerns) {
-        inherit(
-            &predecessor.columns,
-            &mut self.columns,
-            Evidence { ids: false, positions: true, swaps: true, concerns },
-        );
+        self.inherit(predecessor, Evidence { ids: false, positions: true, swaps: true, concerns });
+    }
+
+    fn inherit(&mut self, old: &Self, evidence: Evidence) {
+        inherit((&old.columns, &old.thinned), (&mut self.columns, &mut self.thinned), evidence);
+    }
+
+    /// Adds to the columns' former names what rules with these patterns must know of the thinned ones.
+    pub fn restore_names(&mut self, patterns: &[&str], fits: impl Fn(&str, &str) -> bool) {
+        self.thinned.restore(&mut self.columns, patterns, fits);
     }
 
     /// Adds what another lineage of the same columns knows.
     pub fn merged(mut self, other: &Self, concerns: Concerns) -> Self {
-        inherit(
-            &other.columns,
-            &mut self.columns,
-            Evidence { ids: self.schema_id.is_some(), positions: false, swaps: false, concerns },
-        );
+        self.inherit(other, Evidence { ids: self.schema_id.is_some(), positions: false, swaps: false, concerns });
         self
     }
 
@@ -145,12 +154,15 @@ impl Lineage {
             for column in own {
                 let Some(other) = others.get(&column.name) else { continue };
                 column.descend_from(other);
+                column.thinned.add_all(&other.thinned);
                 share(&mut column.fields, &other.fields);
             }
         }
         // Field ids tell what has changed since the table was last seen there.
         let altered = other.schema_id.map(|_| other.altered(pinned, concerns));
-        share(&mut self.columns, &altered.as_ref().unwrap_or(other).columns);
+        let other = altered.as_ref().unwrap_or(other);
+        share(&mut self.columns, &other.columns);
+        self.thinned.add_all(&other.thinned);
     }
 
     pub fn columns(&self) -> impl Iterator<Item = &ColumnLineage> {
@@ -161,7 +173,7 @@ impl Lineage {
     pub fn shifts(&self, accepted: &[String]) -> Vec<Shift<'_>> {
         let moved = self.columns().filter(|it| it.has_moved && !accepted.contains(&it.name));
         let mut shifts = moved.map(|column| Shift::Moved(&column.name)).collect();
-        add_shifts(&self.columns, accepted, &mut shifts);
+        add_shifts(&self.columns, &self.thinned, accepted, &mut shifts);
         shifts
     }
 
@@ -169,10 +181,12 @@ impl Lineage {
         let step = |old: &Self, mut new: Self| {
             let ids = old.schema_id.and(new.schema_id).is_some();
             let swaps = !ids && (new.oldest_file.is_none() || new.oldest_file != old.oldest_file);
-            inherit(&old.columns, &mut new.columns, Evidence { ids, positions, swaps, concerns });
+            new.inherit(old, Evidence { ids, positions, swaps, concerns });
             new
         };
-        let Some(table) = iceberg_metadata_of(pinned) else { return step(self, Self::without_ids(pinned)) };
+        let Some(table) = iceberg_metadata_of(pinned) else {
+            return step(self, Self::without_ids(pinned)).with_renames_among_files(self, pinned, concerns);
+        };
         let is_between = |id| self.schema_id < Some(id) && id < table.current_schema_id();
         let schemas = table.schemas().filter(|it| is_between(it.schema_id())).chain([table.current_schema()]);
         let mut lineage = schemas.fold(self.clone(), |old, schema| step(&old, Self::with_ids(schema)));
@@ -183,6 +197,18 @@ impl Lineage {
         lineage
     }
 
+    fn with_renames_among_files(mut self, known: &Self, pinned: &dyn TableProvider, concerns: Concerns) -> Self {
+        if has_new_columns(&known.columns, &self.columns) {
+            let schemas = snapshot_of(pinned).map_or_else(Vec::new, |it| it.file_schemas());
+            let stored =
+                schemas.iter().map(|it| it.fields.iter().map(ColumnLineage::of_field).collect_vec()).collect_vec();
+            let groups = schemas.iter().zip(&stored);
+            let groups = groups.map(|(it, columns)| Group { columns, first_ms: it.first_ms, last_ms: it.last_ms });
+            follow_renames(&known.columns, (&mut self.columns, &mut self.thinned), &groups.collect_vec(), concerns);
+        }
+        self
+    }
+
     fn with_ids(schema: &Schema) -> Self {
         fn column(field: &NestedFieldRef) -> ColumnLineage {
             let fields = fields_within(&field.field_type).iter().map(column).collect();
@@ -191,29 +217,15 @@ impl Lineage {
         }
         Self {
             schema_id: Some(schema.schema_id()),
-            oldest_file: None,
             columns: schema.as_struct().fields().iter().map(column).collect(),
+            ..Self::default()
         }
     }
 
     fn without_ids(pinned: &dyn TableProvider) -> Self {
-        fn column(field: &FieldRef) -> ColumnLineage {
-            // Named and nested as in Iceberg, since a view may become a table.
-            let renamed = |field, name: &str| ColumnLineage { name: name.to_owned(), ..column(field) };
-            let fields = match field.data_type() {
-                DataType::List(element) => vec![renamed(element, "element")],
-                DataType::Map(entry, _) => children(entry.data_type())
-                    .iter()
-                    .zip(["key", "value"])
-                    .map(|(it, name)| renamed(it, name))
-                    .collect(),
-                other => children(other).iter().map(column).collect(),
-            };
-            ColumnLineage::new(field.name(), Type::from_arrow(field.data_type()), fields)
-        }
-        let mut columns = pinned.schema().fields().iter().map(column).collect_vec();
+        let mut columns = pinned.schema().fields().iter().map(ColumnLineage::of_field).collect_vec();
         partition_columns_of(pinned).into_iter().for_each(|position| columns[position].stays_last = true);
-        Self { schema_id: None, oldest_file: oldest_file_of(pinned), columns }
+        Self { oldest_file: oldest_file_of(pinned), columns, ..Self::default() }
     }
 }
 
@@ -228,6 +240,19 @@ impl ColumnLineage {
         Self { name: name.to_lowercase(), family, fields, ..Self::default() }
     }
 
+    /// Named and nested as in Iceberg, since a view may become a table.
+    fn of_field(field: &FieldRef) -> Self {
+        let renamed = |field, name: &str| Self { name: name.to_owned(), ..Self::of_field(field) };
+        let fields = match field.data_type() {
+            DataType::List(element) => vec![renamed(element, "element")],
+            DataType::Map(entry, _) => {
+                children(entry.data_type()).iter().zip(["key", "value"]).map(|(it, name)| renamed(it, name)).collect()
+            }
+            other => children(other).iter().map(Self::of_field).collect(),
+        };
+        Self::new(field.name(), Type::from_arrow(field.data_type()), fields)
+    }
+
     /// A file in which a column has only nulls may give it no type.
     fn may_be_of(&self, family: &str) -> bool {
         self.family == family || self.family == "unknown" || family == "unknown"
@@ -236,6 +261,7 @@ impl ColumnLineage {
     fn descend_from(&mut self, old: &Self) {
         let names = old.former_names.iter().chain([&old.name]).filter(|name| **name != self.name);
         self.former_names.extend(names.cloned());
+        self.thinned_families.extend(old.thinned_families.iter().cloned());
     }
 }
 
@@ -266,14 +292,12 @@ fn note_carried_over(columns: &mut [ColumnLineage], oldest: &Schema, is_replacem
     }
 }
 
-/// Lets `most` names pass of each kind that the rules tell apart.
-fn quota(most: usize, concerns: Concerns<'_>) -> impl FnMut(&str) -> bool {
-    let mut counts = HashMap::new();
-    move |name| *counts.entry(concerns(name)).and_modify(|count| *count += 1).or_insert(1) <= most
-}
-
 /// Passes the past of `old` on to `new`. In both, dropped columns come last.
-fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Evidence) {
+fn inherit(
+    (old, thinned_before): (&[ColumnLineage], &Thinned),
+    (new, thinned): (&mut Vec<ColumnLineage>, &mut Thinned),
+    evidence: Evidence,
+) {
     let key = |it: &ColumnLineage| if evidence.ids { (it.id, String::new()) } else { (None, it.name.clone()) };
     let (old_count, new_count) = (present(old).count(), present(new).count());
     let candidates = if evidence.ids { old } else { &old[..old_count] };
@@ -287,28 +311,23 @@ fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Eviden
     let places = new.iter().zip(&origins).map(|(column, origin)| origin.or_else(|| namesake(column))).collect_vec();
     let taken: BTreeSet<usize> = places.iter().flatten().copied().collect();
 
-    // A name that a column has now is always kept, to show that it is reused.
-    let in_use: HashSet<_> = present(new).map(|it| it.name.clone()).collect();
-    let most = (MOST_FORMER_NAMES / new_count.max(1)).clamp(*FORMER_NAMES_OF_EACH.start(), *FORMER_NAMES_OF_EACH.end());
-    let thin = |names: &mut BTreeSet<String>| {
-        if names.len() > most {
-            let mut has_room = quota(most, evidence.concerns);
-            names.retain(|name| in_use.contains(name) || has_room(name));
-        }
-    };
+    let room = Room::of(new, evidence.concerns);
+    thinned.add_all(thinned_before);
     // A new column may be any of its family that has left its place.
     let mut left: BTreeMap<&str, ColumnLineage> = BTreeMap::new();
     for column in (0..old_count).filter(|it| evidence.positions && !taken.contains(it)).map(|it| &old[it]) {
-        left.entry(&column.family).or_default().descend_from(column);
+        let any = || ColumnLineage { family: column.family.clone(), ..ColumnLineage::default() };
+        left.entry(&column.family).or_insert_with(any).descend_from(column);
     }
-    left.values_mut().for_each(|any| thin(&mut any.former_names));
+    left.retain(|family, _| new.iter().zip(&places).any(|(column, place)| place.is_none() && column.may_be_of(family)));
+    left.values_mut().for_each(|any| room.thin(any, thinned));
 
     for (position, (column, origin)) in new.iter_mut().zip(&origins).enumerate() {
         column.has_moved |= position < old_count && *origin != Some(position);
         if let Some(same) = origin.map(|origin| &old[origin]) {
             column.descend_from(same);
             column.has_moved |= same.has_moved;
-            inherit(&same.fields, &mut column.fields, evidence);
+            inherit((&same.fields, &same.thinned), (&mut column.fields, &mut column.thinned), evidence);
         }
         gone.get(&column.name).into_iter().flatten().for_each(|namesake| column.descend_from(&old[*namesake]));
         if evidence.positions {
@@ -321,10 +340,11 @@ fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Eviden
             for (family, any) in left.iter().filter(|_| places[position].is_none()) {
                 if column.may_be_of(family) {
                     column.former_names.extend(any.former_names.iter().cloned());
+                    column.thinned_families.extend(any.thinned_families.iter().cloned());
                 }
             }
         }
-        thin(&mut column.former_names);
+        room.thin(column, thinned);
     }
     let mut has_room = quota(MOST_DROPPED, evidence.concerns);
     let mut known: HashSet<_> = new.iter().map(|it| (it.id, it.name.clone())).collect();
@@ -334,13 +354,17 @@ fn inherit(old: &[ColumnLineage], new: &mut Vec<ColumnLineage>, evidence: Eviden
         let next_kept = kept.range(position..).next().filter(|it| **it < old_count).map(|it| old[*it].name.clone());
         let stood_before = next_kept.or_else(|| column.stood_before.clone());
         let matters = id.is_some() || !column.former_names.is_empty() || stood_before.is_some();
-        if matters
-            && known.insert((id, column.name.clone()))
-            && (in_use.contains(&column.name) || has_room(&column.name))
-        {
-            new.push(ColumnLineage { id, is_dropped: true, stood_before, fields: Vec::new(), ..column.clone() });
+        if !matters || !known.insert((id, column.name.clone())) {
+            continue;
+        }
+        if room.in_use.contains(&column.name) || has_room(&column.name) {
+            let (fields, thinned) = Default::default();
+            new.push(ColumnLineage { id, is_dropped: true, stood_before, fields, thinned, ..column.clone() });
+        } else if id.is_some() && !column.is_carried_over {
+            thinned.add(&column.family, &column.name);
         }
     }
+    thinned.shrink_to_bound();
 }
 
 /// The old column that stays, and whose place the new one at `position` has taken. `origins` has the old position of
@@ -371,7 +395,12 @@ fn displaced<'a>(
 }
 
 /// Returns whether any of the columns has moved, at any depth.
-fn add_shifts<'a>(columns: &'a [ColumnLineage], accepted: &[String], shifts: &mut Vec<Shift<'a>>) -> bool {
+fn add_shifts<'a>(
+    columns: &'a [ColumnLineage],
+    thinned: &Thinned,
+    accepted: &[String],
+    shifts: &mut Vec<Shift<'a>>,
+) -> bool {
     let mut of_others = HashSet::new();
     for column in columns
         .iter()
@@ -381,9 +410,10 @@ fn add_shifts<'a>(columns: &'a [ColumnLineage], accepted: &[String], shifts: &mu
     }
     let mut any_has_moved = false;
     for column in present(columns) {
-        let has_moves = add_shifts(&column.fields, accepted, shifts);
+        let has_moves = add_shifts(&column.fields, &column.thinned, accepted, shifts);
         if !accepted.contains(&column.name) {
-            shifts.extend(of_others.contains(&column.name).then_some(Shift::Reused(&column.name)));
+            let is_reused = of_others.contains(&column.name) || thinned.may_have(&column.name);
+            shifts.extend(is_reused.then_some(Shift::Reused(&column.name)));
             shifts.extend(has_moves.then_some(Shift::MovedWithin(&column.name)));
             any_has_moved |= has_moves || column.has_moved;
         }
@@ -393,6 +423,7 @@ fn add_shifts<'a>(columns: &'a [ColumnLineage], accepted: &[String], shifts: &mu
 
 #[cfg(test)]
 mod tests {
+    use super::thinning::MOST_FORMER_NAMES;
     use super::*;
 
     /// A name that begins with `n` is a number's, and one that begins with `p` a partition column's.
@@ -440,6 +471,20 @@ mod tests {
                 column.former_names.contains("secret") && column.former_names.len() == MOST_FORMER_NAMES / 1001 + 1
             );
         }
+    }
+
+    #[test]
+    fn a_thinned_name_is_known_to_a_later_rule_and_when_it_is_used_again() {
+        let names = |prefix: &str| (0..200).map(|it| format!("{prefix}{it}")).join(" ");
+        let lineage = rebuilt(&format!("id {}", names("a")), &format!("id {} n", names("b")));
+        let mut restored = lineage.clone();
+        restored.restore_names(&["a99", "ssn"], str::eq);
+        let having = |it: &Lineage, name| it.columns().filter(|column| column.former_names.contains(name)).count();
+        assert_eq!([having(&lineage, "a99"), having(&restored, "a99"), having(&restored, "ssn")], [0, 200, 0]);
+
+        let mut next = rebuilt("id", &format!("id {} n a99", names("b")));
+        next.succeed(&lineage, &|_| Vec::new());
+        assert!(next.shifts(&[]).contains(&Shift::Reused("a99")));
     }
 
     #[test]
