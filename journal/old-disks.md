@@ -14,7 +14,7 @@ The rule is at the top of `crates/ledger/src/kv/etcd/disk_check.rs`.
 |---|---|
 | The others have a quorum without it | No member would start after a power cut. It stays as the first rule, since it needs no store. |
 | Its folder has the inode that it had | A volume's snapshot keeps inodes, and some file systems change them at each mount. |
-| All members have compared their logs | It is exact, and needs no store. But with one machine dead, the restart of a second would keep etcd down. |
+| All members have compared their logs | It is exact, and needs no store. But with one machine dead, the restart of a second would keep etcd down. So it is [used where no member runs](#comparing-all-logs), and only for a time. |
 | Its database has the number | The database lags behind the log after a kill, so a sound majority could look old. |
 | It has the number, or sees a peer run | Two that lack it would start together beside that peer, and outvote it. The peer may also be the one that lags. |
 | It has the number, or a peer says that it has it | A member that has restarted answers no client until it has a quorum. Hence the notes in the store. |
@@ -22,7 +22,16 @@ The rule is at the top of `crates/ledger/src/kv/etcd/disk_check.rs`.
 | It holds a slot, which it renews at each check | One that keeps crashing would do the same. |
 | It holds a slot, which ends after a time even while it runs | A peer that is frozen accepts connections too. If that is the current one, the two that lack the number would elect a leader. |
 
+## Comparing all logs
+The number is a second late, so a disk that lacks only that second passed. If no member runs, each check now leaves the term and index of its log's last entry in the store, and waits for the others'.
+The majority whose logs end latest starts first. It has the longest log, and those in it that lag are a minority, so nothing more is needed: not even that the longest is seen to run.
+
+After `--wait-for-all-seconds`, or beside a running member that has left no note, the number alone decides. So the restart of one member never waits, and a power cut that kills a machine for good costs five more minutes.
+That time is a guess at how far apart machines boot.
+
 ## What it rests on
+These hold where the logs could not be compared.
+
 - The number follows a query by about a second. A copy of a disk from the last second before the quorum was lost passes for current. It does harm only if another member fell behind in that second too.
   If the cluster is quiet, that second lasts until the next change or sweep.
 - While the store takes no writes, its number stands still, and disks from that time all pass.

@@ -55,6 +55,8 @@ class Outage:
         self.old_disk.rename(self.restored.data_dir)
 
     def check(self, member: Member, **options) -> Process:
+        """As once the wait for all members' logs is over."""
+        options = {"wait_for_all_seconds": 0} | options
         options = {"etcd_data_dir": member.data_dir, "member": member.endpoint, "store": self.cluster.store} | options
         command = [paths.BINARY, "check-disk", *flags({"ledger": self.cluster.ledger} | options)]
         log = self.cluster.folder / f"logs/check-{len(self.checks)}.log"
@@ -158,6 +160,43 @@ def test_a_store_that_is_not_the_ledgers_lets_no_used_disk_pass(outage, s3, new_
 
 def test_a_disk_passes_before_the_first_coordinator_has_run(outage, s3):
     assert outage.check(outage.current, ledger=outage.etcd.new_url(), store=s3.new_url()).wait() == 0
+
+
+@pytest.mark.parametrize("third", ["comes back", "is dead"])
+def test_after_a_power_cut_the_logs_are_compared(third, outage, s3):
+    """The store's number is from before the old disk was copied, as when that lacks only the last second."""
+    for node in outage.cluster.nodes:
+        node.kill()
+    bucket, _, prefix = outage.cluster.store.removeprefix("s3://").partition("/")
+    numbers = [
+        it["Key"] for it in s3.client.list_objects_v2(Bucket=bucket, Prefix=f"{prefix}/cluster/sequences")["Contents"]
+    ]
+    folder, _, name = numbers[0].rpartition("/")
+    number, _, cluster_id = name.partition(".")
+    for key in numbers:
+        s3.client.delete_object(Bucket=bucket, Key=key)
+    s3.client.put_object(Bucket=bucket, Key=f"{folder}/{1:0{len(number)}}.{cluster_id}", Body=b"")
+
+    if third == "is dead":
+        first = outage.check(outage.restored, wait_for_all_seconds=2)
+        outage.start(outage.restored, first)
+        assert outage.current.endpoint in first.tail()
+        outage.start(outage.lagging, outage.check(outage.lagging, wait_for_all_seconds=3600))
+    else:
+        outage.put_back_old_disk()
+        checks = {it: outage.check(it, wait_for_all_seconds=3600) for it in (outage.restored, outage.lagging)}
+        for check in checks.values():
+            assert_waits(check, f"to compare its log with that of {outage.current.endpoint}.")
+        longest = outage.check(outage.current, wait_for_all_seconds=3600)
+        first = wait_until(lambda: next((member for member in checks if not checks[member].alive), None), "a start")
+        [last] = checks.keys() - {first}
+        outage.start(first, checks[first])
+        assert_waits(checks[last], "most members have longer logs")
+        outage.start(outage.current, longest)
+        outage.start(last, checks[last])
+    for key in numbers:
+        s3.client.put_object(Bucket=bucket, Key=key, Body=b"")
+    assert Client([outage.cluster.add_coordinator().url]).result("confirmed").rows == [(0,)]
 
 
 def test_a_peer_gives_a_number_to_the_last_change_of_a_killed_coordinator(new_cluster, tables, s3, etcd):

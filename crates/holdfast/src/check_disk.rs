@@ -26,9 +26,15 @@ pub struct Settings {
     /// The store, as a coordinator is given it.
     #[arg(long, value_name = "URL")]
     store: String,
+
+    /// If no member is running, how long to wait for all the others' checks, which find any old disk. After that a
+    /// majority starts without the rest, and a disk that lacks only the last second passes.
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    wait_for_all_seconds: u64,
 }
 
-pub async fn run(Settings { etcd_data_dir, member, ledger, store }: Settings) -> anyhow::Result<ExitCode> {
+pub async fn run(settings: Settings) -> anyhow::Result<ExitCode> {
+    let Settings { etcd_data_dir, member, ledger, store, wait_for_all_seconds } = settings;
     ensure!(!ledger.starts_with("file://"), "a ledger in a folder has no members to check");
     ensure!(
         etcd_data_dir.join("member").is_dir(),
@@ -37,7 +43,8 @@ pub async fn run(Settings { etcd_data_dir, member, ledger, store }: Settings) ->
         etcd_data_dir.display()
     );
     let store = holdfast_store::open(&store).context("--store")?;
-    let mut check = DiskCheck::new(&ledger, &member, etcd_data_dir, store).map_err(anyhow::Error::msg)?;
+    let mut check = DiskCheck::new(&ledger, &member, etcd_data_dir, store, Duration::from_secs(wait_for_all_seconds))
+        .map_err(anyhow::Error::msg)?;
     let mut last_reason = String::new();
     loop {
         match check.judge().await.unwrap_or_else(|error| DiskVerdict::Wait(error.to_string())) {

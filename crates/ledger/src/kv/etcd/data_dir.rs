@@ -1,4 +1,4 @@
-//! Reads a mark from the files of a member of etcd that is not running.
+//! Reads a mark, or the end of the log, from the files of a member of etcd that is not running.
 //!
 //! The write-ahead log has every write that the member has confirmed, and the database may lag behind it. So the
 //! database is searched only if the log no longer has the mark.
@@ -18,6 +18,8 @@ const CHUNK_BYTES: u64 = 4 << 20;
 const MOST_BYTES_AFTER_KEY: usize = 43;
 /// The kind of a [`WalRecord`] that holds a [`RaftEntry`].
 const ENTRY: i64 = 2;
+/// The kind of one that holds a [`WalSnapshot`].
+const SNAPSHOT: i64 = 5;
 
 /// etcd's `walpb.Record`.
 #[derive(Message)]
@@ -33,6 +35,44 @@ struct WalRecord {
 struct RaftEntry {
     #[prost(message, optional, tag = "4")]
     request: Option<RaftRequest>,
+}
+
+/// The place of a `raftpb.Entry`, whatever it holds.
+#[derive(Message)]
+struct RaftEntryPlace {
+    #[prost(uint64, tag = "2")]
+    term: u64,
+    #[prost(uint64, tag = "3")]
+    index: u64,
+}
+
+/// etcd's `walpb.Snapshot`.
+#[derive(Message)]
+struct WalSnapshot {
+    #[prost(uint64, tag = "1")]
+    index: u64,
+    #[prost(uint64, tag = "2")]
+    term: u64,
+}
+
+/// The last entry of a member's log. The order is the one by which Raft votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LogEnd {
+    term: u64,
+    index: u64,
+}
+
+impl LogEnd {
+    pub fn parse(text: &[u8]) -> Option<Self> {
+        let (term, index) = str::from_utf8(text).ok()?.split_once(' ')?;
+        Some(Self { term: term.parse().ok()?, index: index.parse().ok()? })
+    }
+}
+
+impl std::fmt::Display for LogEnd {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} {}", self.term, self.index)
+    }
 }
 
 /// etcd's `InternalRaftRequest`.
@@ -51,6 +91,28 @@ pub fn highest_mark(data_dir: &Path, key: &[u8]) -> io::Result<u64> {
         }
     }
     search_database(File::open(data_dir.join(DATABASE))?, key)
+}
+
+/// Where the member's log ends: at the entry that was written last, or at a later snapshot that a leader has sent.
+pub fn end_of_log(data_dir: &Path) -> io::Result<Option<LogEnd>> {
+    let (mut last_entry, mut snapshot) = (None, None);
+    for segment in segments(data_dir)?.iter().rev() {
+        for WalRecord { kind, data } in records(std::fs::read(segment)?.into()) {
+            if kind == ENTRY
+                && let Ok(RaftEntryPlace { term, index }) = Message::decode(&data[..])
+            {
+                last_entry = Some(LogEnd { term, index });
+            } else if kind == SNAPSHOT
+                && let Ok(WalSnapshot { term, index }) = Message::decode(&data[..])
+            {
+                snapshot = snapshot.max(Some(LogEnd { term, index }));
+            }
+        }
+        if last_entry.is_some() {
+            break;
+        }
+    }
+    Ok(last_entry.max(snapshot))
 }
 
 /// Whether the member has ever stored these bytes, and still has them.

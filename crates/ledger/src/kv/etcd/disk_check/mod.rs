@@ -10,15 +10,20 @@
 //! 2. it is not stale, or
 //! 3. a member that is not stale is running, and the stale ones that run stay a minority.
 //!
+//! The number follows a change by about a second. So if no member runs, the last two rules wait for a [`comparison`] of all logs.
+//!
 //! A member that has restarted answers no client until it has a quorum. So each leaves a note in the store:
 //!
 //! | in `cluster/members/` | says |
 //! |---|---|
 //! | `<number>.disk.<member>` | This member has started with this number on its disk. |
+//! | `<number>.log.<member>` | Where this member's log ends, while the store has this number. |
 //! | `<number>.stale.<slot>.<turn>` | The member that is named inside may start without this number. There are slots for a minority. |
 //!
 //! Most disks took each number before the store did. So there are too few slots only if some disk is old. That one may
 //! never come up, so a slot is a lease: the next turn is free once its holder has been down for [`SLOT_LEASE`].
+
+mod comparison;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -53,6 +58,11 @@ pub struct DiskCheck {
     store: Arc<dyn ObjectStore>,
     /// For the note of each slot whose holder was down at the last look, since when it has been down at every look.
     unused_since: HashMap<Path, Instant>,
+    began: Instant,
+    /// How long it waits for the comparison of all members' logs.
+    wait_for_all: Duration,
+    /// The note in which this member has shown the end of its log.
+    shown: Option<(Path, data_dir::LogEnd)>,
 }
 
 /// Each has its reason, for the operator.
@@ -63,15 +73,38 @@ pub enum DiskVerdict {
 
 impl DiskCheck {
     /// `member` is one of the addresses in the `ledger`'s URL.
-    pub fn new(ledger: &str, member: &str, data_dir: PathBuf, store: Arc<dyn ObjectStore>) -> Result<Self, String> {
+    pub fn new(
+        ledger: &str,
+        member: &str,
+        data_dir: PathBuf,
+        store: Arc<dyn ObjectStore>,
+        wait_for_all: Duration,
+    ) -> Result<Self, String> {
         let etcd = Etcd::from_url(ledger).map_err(|error| error.to_string())?;
         let place = etcd.members.addresses.iter().position(|address| address == member);
         let member = place.ok_or_else(|| format!("{member} is not among the members of {ledger}"))?;
-        Ok(Self { etcd, member, data_dir, store, unused_since: HashMap::new() })
+        Ok(Self {
+            etcd,
+            member,
+            data_dir,
+            store,
+            unused_since: HashMap::new(),
+            began: Instant::now(),
+            wait_for_all,
+            shown: None,
+        })
     }
 
     /// Looks once. After an error the member must wait too.
     pub async fn judge(&mut self) -> Result<DiskVerdict, LedgerError> {
+        let verdict = self.apply_rules().await?;
+        if matches!(verdict, DiskVerdict::Start(_)) {
+            self.withdraw_from_comparison().await;
+        }
+        Ok(verdict)
+    }
+
+    async fn apply_rules(&mut self) -> Result<DiskVerdict, LedgerError> {
         let unused_since = std::mem::take(&mut self.unused_since);
         let serving = join_all(self.peers().map(|peer| self.number_at(peer, false))).await.iter().flatten().count();
         if serving * 2 > self.addresses().len() {
@@ -86,6 +119,9 @@ impl DiskCheck {
         }
         if latest == 0 {
             return Ok(DiskVerdict::Start("the store has no sequence number yet".into()));
+        }
+        if let Some(obstacle) = self.obstacle_in_comparison(latest).await? {
+            return Ok(DiskVerdict::Wait(obstacle));
         }
         if on_disk >= latest {
             // Without the note a stale member waits longer, which is no reason for this one to wait.
