@@ -31,7 +31,7 @@ A statement that found nothing to do has an entry too. Otherwise a job that send
 | Write the entry after the record | A cluster that is lost between the two is just the one that gets restored. |
 
 ## What it rests on
-Through REST, the table still has the name and the snapshot, and [any other statement is made again](bugs/writes-forgotten-drop-is-made-again.md). Writes by 0.3.0 have no fingerprint.
+Through REST, the table still has the name and the snapshot, and any other statement [needs a witness](witness-and-tickets.md). Writes by 0.3.0 have no fingerprint.
 A restore sets the ledger's clock back, so the id of a forgotten write stays taken for longer by the time that was lost.
 A warehouse whose storage denies `_requests/` has only its snapshots too.
 

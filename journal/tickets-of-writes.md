@@ -10,6 +10,8 @@ A coordinator that has inherited the write, finds no try in its log, no trace in
 
 A write that was cancelled since the backup ends so too. It used to run again, though its client had been told that it never would.
 
+Tickets were later [given to every write of rows, with a third state](witness-and-tickets.md).
+
 ## What was rejected
 These were judged on paper.
 

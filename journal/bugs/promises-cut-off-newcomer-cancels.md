@@ -7,6 +7,6 @@ Kind: promise. State: fixed.
 
 **Cause.** A peer that had not answered counted like none at all.
 
-**Fix.** While such a peer's heartbeat is alive, the newcomer does not end the write. Its cancel [says that it is too late](writes-too-late-and-then-cancelled.md).
+**Fix.** While such a peer's heartbeat is alive, the newcomer does not end the write as unknown. Its cancel [goes by the write's ticket](../witness-and-tickets.md), and otherwise gets 503.
 
-**Test.** `tests/faults/test_restored_writes.py::test_a_newcomer_that_reaches_neither_that_peer_nor_the_catalog_says_too_late_for_both`
+**Test.** `tests/faults/test_restored_writes.py::test_a_newcomer_that_reaches_neither_that_peer_nor_the_catalog_goes_by_the_ticket`

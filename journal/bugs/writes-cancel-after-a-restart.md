@@ -1,18 +1,17 @@
-# After a restart of every coordinator, cancelling a write gives `COMMIT_UNKNOWN` if its table is gone
+# After a restart of every coordinator, cancelling a write gives `COMMIT_UNKNOWN` if its table's folder has been deleted
 Kind: outcome. State: open.
 
 **Found by** a review of the documents.
 
-**Showed.** An `INSERT` waits for a worker. The only coordinator is restarted while the catalog answers 503. A cancel ends the write with `COMMIT_UNKNOWN`, though it has written nothing (W3).
-If a live peer cannot be reached, the cancel gets 503 (A12). In an adopted copy, a cancel of a write that is left to the original gives `COMMIT_UNKNOWN` too.
+**Showed.** A `DELETE` waits for a worker. The only coordinator is restarted while the catalog answers 503. Two cancels were told `committing`, the second with the catalog back, and the rows then went (W3).
+If the table had been dropped, a cancel gave `COMMIT_UNKNOWN`.
 
-**Cause.** A restart of every coordinator looks like a restore that was not declared, after which the write may have been committed. Only the catalog can tell.
+**Cause.** A restart of every coordinator looks like a restore that was not declared, after which the write may have been committed. Only the catalog could tell, and the first cancel's answer bound all later ones.
 
-**Fix.** In part. While neither the catalog nor a peer can tell, the cancel answers `running` and `committing`, and the write is settled once the catalog is back. To say `cancelled`, as 0.2 did, is false after such a restore.
-[No later cancel wins](writes-too-late-and-then-cancelled.md), though the write's status lacks `committing` until it is prepared.
+**Fix.** Both are mended. Through REST, [a write's ticket](../witness-and-tickets.md) shows without the catalog that no commit was sent. Where neither a ticket nor the catalog can be read, the cancel is recorded and gets 503 (A12), and ends the write in place of its takeover.
 
-A cancel still gets `COMMIT_UNKNOWN` if the table has left the catalog or lost its history, and in an adopted copy. The write [would end so without the cancel](writes-outcome-cannot-be-told.md), as nothing is left to tell by.
-The newest metadata file in a dropped table's folder was tried as proof, and [that was false](writes-older-metadata-passes-for-the-last.md).
+What is left takes a restart of every coordinator while the write runs, and a REST table that is dropped meanwhile with its whole folder, or a write without a ticket whose table is dropped. The write is stopped, but its code is `COMMIT_UNKNOWN`.
+The ledger, the catalog and the storage are then the same as after a restore to before a write that was made, and whose table was then purged. There `cancelled` would be false.
+In an adopted copy a cancel gives `COMMIT_UNKNOWN` too, since the write is the original's.
 
-**Test.** `tests/known_issues/test_writes.py::test_a_cancel_after_a_restart_wins_though_the_table_has_been_dropped`. For what is fixed:
-`tests/faults/test_restored_writes.py::test_after_a_restart_a_cancel_is_too_late_while_the_catalog_is_down`
+**Test.** `tests/known_issues/test_writes.py::test_a_cancel_after_a_restart_wins_though_the_tables_folder_has_been_deleted`. For what is fixed: `tests/faults/test_cancel_after_restart.py`

@@ -7,13 +7,13 @@ Kind: outcome. State: open.
 
 **Cause.** A copy is known by its location, and this one has the same. Both clusters carry on the write, and each decides in its own ledger.
 
-**Fix.** In part. In a warehouse, the cluster that ends a write [records a refusal](../leases-on-files.md#in-a-warehouse), and the other then fails it with `COMMIT_CONFLICT`. A cancel does so before it answers,
-and a failure within a sweep. That leaves REST catalogs, which have no such log; a commit before that sweep; a commit by the clone before the original's cancel; a commit just as the other cancels; and a warehouse that is down.
+**Fix.** In part. The cluster that ends a write records that where the other must look before it commits: as [a refusal](../leases-on-files.md#in-a-warehouse) in a warehouse, and through REST by [its ticket and the witness](../witness-and-tickets.md).
+A cancel does so before it answers, and a failure within a sweep. A clone's cancel also looks whether the original has begun to commit.
 
-No full fix keeps the other promises. A clone at the same location [cannot be told from its original](../adopt.md), and the original sees nothing of it. So both must act as a cluster without a clone does.
-They share only the catalog and its storage, and can agree only if each records its ending there before it tells a client. Every cancel, time limit and failure of a write would then wait for the catalog,
-though a write must end while that is down.
+What is left takes a clone at the very same location, which was never adopted, and one of these: a commit in the sweep after the other's failure; a commit by the clone before the original's cancel; a commit just as the other cancels; storage that is down.
+Such a clone [cannot be told from its original](../adopt.md), and the original sees nothing of it. So both must act as a cluster without a clone does.
+They can agree only if each records its ending in what they share before it tells a client. Every cancel, time limit and failure of a write would then wait for the table's storage, though a write must end while that is down.
 
 **Workaround.** Run `holdfast adopt` in a clone before it starts.
 
-**Test.** `tests/known_issues/test_undeclared_copies.py::test_a_write_that_a_clone_has_cancelled_is_not_made_by_the_original_through_rest`. For what is fixed: `tests/faults/test_clones.py::test_a_write_that_a_clone_has_ended_is_not_made_by_the_original`, and the tests after it
+**Test.** `tests/known_issues/test_undeclared_copies.py::test_a_write_that_a_clone_has_failed_since_its_last_sweep_is_not_made_by_the_original`. For what is fixed: `tests/faults/test_clones.py::test_a_write_that_a_clone_has_ended_is_not_made_by_the_original`, and the tests after it

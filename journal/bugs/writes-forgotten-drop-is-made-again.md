@@ -1,4 +1,4 @@
-# After a restore, a `DROP` through REST that the backup lacks is made again if it is sent again, on whichever table has the name by then
+# In a cluster without a warehouse, a `DROP` through REST that a restored backup lacks is made again if it is sent again
 Kind: outcome. State: open.
 
 **Found by** a review of [the fix for writes of rows](writes-backup-forgets-an-id.md).
@@ -8,12 +8,12 @@ The same holds for renames, views and schemas, and for a write of rows whose tab
 
 **Cause.** A repeat was recognized only by a snapshot of the table that it names. These statements have none.
 
-**Fix.** A warehouse now has [an index of requests](../fingerprints-of-requests.md#in-a-warehouse), which covers every statement.
+**Fix.** A warehouse has [an index of requests](../fingerprints-of-requests.md#in-a-warehouse), which covers every statement. It is also [the witness](../witness-and-tickets.md) of the REST catalogs beside it.
 
-Through REST, the catalog is the same whether this request dropped the first table or another did. An index would have to be kept in it, for as long as ids are. Its only places are the properties of tables and schemas,
-which these very statements remove, and no request changes a name and sets a property at once. So an entry would not even say whether its statement was made.
+What is left takes a restore, a repeat, and a cluster that has no warehouse, or one that was down or was restored too. The REST catalog is then the only thing that has not gone back, and it is the same whether this request dropped
+the first table or another did. An index there could only be in the properties of tables and schemas, which these very statements remove. To wait for a witness that is down would stop every write to a catalog that is up.
 
-**Workaround.** After a restore, look at the catalog before you repeat such a statement.
+**Workaround.** Give the cluster a warehouse that is not restored with its ledger, even an empty one. Otherwise, after a restore, look at the catalog before you repeat such a statement.
 
-**Test.** `tests/known_issues/test_undeclared_copies.py::test_a_drop_that_a_backup_lacks_is_not_made_again_through_rest`. For what is fixed:
+**Test.** `tests/known_issues/test_undeclared_copies.py::test_a_drop_that_a_backup_lacks_is_not_made_again_through_rest`. For what is fixed: `tests/faults/test_witness.py`,
 `tests/faults/test_restores.py::test_no_statement_that_the_backup_lacks_is_made_again_in_a_warehouse`, and the two tests after it

@@ -8,7 +8,7 @@ confirms another. If the lost records come back, the warehouse is refused until 
 
 **Cause.** The [heads](../warehouse-heads.md) go back with the folder, and only a ledger that has seen later ones has a copy of them.
 
-**Fix.** None is possible. The folder is byte for byte that of a warehouse to which nobody has written since the backup, and the ledger is empty in both cases. So a cluster that refuses this write
+**Fix.** None is possible. It takes a warehouse that has gone back, and a ledger that is new or has gone back too. The folder is byte for byte that of a warehouse to which nobody has written since the backup, and the ledger is empty in both cases. So a cluster that refuses this write
 also refuses the first write of every new cluster to a sound warehouse. A command before that write would know no more, and would break each such start.
 
 **Workaround.** Before a new cluster writes to a restored warehouse, check that its tables have their latest rows.

@@ -1,4 +1,4 @@
-# On a REST catalog, restoring etcd and the store from a backup without `holdfast adopt` can run a statement without rows a second time
+# In a cluster without a warehouse, restoring etcd and the store without `holdfast adopt` can run a REST catalog's statement without rows a second time
 Kind: outcome. State: open.
 
 **Found by** a review of [its sibling](writes-receipt-is-erased.md).
@@ -10,13 +10,13 @@ Conversely, a `CREATE TABLE` that had failed since is reported as complete if it
 
 **Cause.** The ledger, the store and the catalog all look as they would if the cluster had merely been restarted before the statement's commit.
 
-**Fix.** In part. A `CREATE TABLE` and a write to a table of format version 1 have [a ticket](../tickets-of-writes.md) in their table's storage, and end with `COMMIT_UNKNOWN` if it is gone.
-Those are the statements that run long enough to be in most backups. SeaweedFS's catalog gets no tickets.
+**Fix.** If the cluster has a warehouse, that is [the witness](../witness-and-tickets.md) of every statement's end. Without one, each write of rows has [a ticket](../tickets-of-writes.md) in its table's storage, and ends with `COMMIT_UNKNOWN` if that is gone.
+SeaweedFS's catalog gets no tickets.
 
-Views, schemas, drops and renames have no folder, and are live only for the moment of their commit, or while their catalog is down. Take two histories: in one all coordinators are killed before that commit, and in the other the statement is made and undone,
-and the backup restored. The ledger, the store and the catalog's names are the same in both, and in the first the statement must be made (B1). Only a mark in the catalog could part them,
-and [a rising number there](../tickets-of-writes.md#what-was-rejected) has no place that outlives a schema. `holdfast adopt` avoids all of it, and a warehouse has a record of each statement.
+What is left takes an undeclared restore, to the moment of a commit on a view, a schema or a name, and a cluster that has no warehouse, or one that was down or was restored too. Take two histories: in one all coordinators are killed before
+that commit, and in the other the statement is made and undone, and the backup restored. The ledger, the store and the catalog's names are the same in both, and in the first the statement must be made (B1).
+Only a mark in the catalog could part them, and [a rising number there](../tickets-of-writes.md#what-was-rejected) has no place that outlives a schema.
 
-**Workaround.** Run `holdfast adopt` after every restore.
+**Workaround.** Run `holdfast adopt` after every restore, or give the cluster a warehouse that is not restored with its ledger.
 
-**Test.** `tests/known_issues/test_undeclared_copies.py::test_a_restored_ledger_does_not_create_a_view_again_that_has_been_dropped`. For what is fixed: `tests/faults/test_undone_writes.py`
+**Test.** `tests/known_issues/test_undeclared_copies.py::test_a_restored_ledger_does_not_create_a_view_again_that_has_been_dropped`. For what is fixed: `tests/faults/test_witness.py` and `tests/faults/test_undone_writes.py`

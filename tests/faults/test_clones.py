@@ -62,7 +62,7 @@ def test_a_copy_keeps_the_files_that_the_original_is_committing(kind, copy, s3, 
                 its_url = read_only.url + SAME_CATALOG if is_refused else None
                 with scene.restored(int(is_refused), its_url, may_defer=True) as client:
                     is_refused or client.cancel("w")
-                    assert client.wait_ended("w")["state"] == ("failed" if is_refused else "cancelled")
+                    assert client.wait_ended("w")["state"] == ("failed" if is_rest else "cancelled")
                 assert request.forward().status == 200
             assert real.client().wait_ended("w")["state"] == "complete"
             assert len(scene.query(real.client(), "SELECT v FROM t WHERE v <> 'first'")) == 3
@@ -226,7 +226,7 @@ def test_a_lease_lasts_for_as_long_as_the_table_would_take_the_commit(is_overtak
                 table.append(table.scan().to_arrow())
             with scene.restored(workers=0, may_defer=not is_overtaken) as clone:
                 wait_until(lambda: clone.status("w")["stats"]["takeovers"], "the takeover")
-                assert clone.cancel("w")["state"] == "cancelled"
+                assert clone.cancel("w")["error"]["code"] == "COMMIT_UNKNOWN"
             has_files = bool(matches(folder, f"**/{note.name}/s*.parquet"))
             assert (late.forward().status, has_files) == ((409, False) if is_overtaken else (200, True))
 
@@ -282,6 +282,26 @@ def test_a_write_that_a_clone_has_ended_is_not_made_by_the_original(ending, tmp_
         assert scene.query(client, "TABLE t") == [("first",)]
 
 
+@pytest.mark.parametrize("kind", WRITES)
+@pytest.mark.parametrize("original", ["runs", "restarts"])
+def test_nor_is_one_that_a_clone_has_cancelled_through_rest(kind, original, iceberg_rest, tmp_path):
+    scene = Backup(tmp_path, iceberg_rest.url, "insert")
+    with scene.cluster("real") as real:
+        client = real.start(1, 0).client()
+        client.cancel("w")
+        client.submit(WRITES[kind].replace("TABLE t", "TABLE u"), id="own", catalog="lake", schema=scene.schema)
+        real.coordinators[0].freeze(), scene.back_up(), real.coordinators[0].thaw()
+        with scene.cluster("backup") as clone:
+            clone.add_coordinator(sweep_seconds=3600)
+            assert clone.client().cancel("own")["state"] == "cancelled"
+            wait_until(lambda: not matches(iceberg_rest.warehouse / scene.schema, "**/_pending*"), "no ticket")
+        if original == "restarts":
+            real.coordinators[0].kill(), real.add_coordinator()
+        client = real.start(0, 1).client()
+        assert client.wait_ended("own")["error"]["code"] == f"COMMIT_{'CONFLICT' if original == 'runs' else 'UNKNOWN'}"
+        assert (scene.query(client, "TABLE t"), scene.query(client, "SHOW TABLES")) == ([("first",)], [("t",)])
+
+
 def test_a_write_that_the_original_has_cancelled_is_not_made_by_a_clone(tmp_path):
     scene = Backup(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
     with scene.cluster("real") as real:
@@ -297,8 +317,9 @@ def test_a_write_that_the_original_has_cancelled_is_not_made_by_a_clone(tmp_path
         assert client.wait_ended("own")["error"]["code"] == "COMMIT_CONFLICT"
 
 
-def test_a_clone_does_not_cancel_a_write_that_the_original_has_made_since_the_takeover(tmp_path):
-    scene = Backup(tmp_path, f"warehouse:{tmp_path}/warehouse", "insert")
+@pytest.mark.parametrize("is_rest", [False, True])
+def test_a_clone_does_not_cancel_a_write_that_the_original_has_made_since_the_takeover(is_rest, iceberg_rest, tmp_path):
+    scene = Backup(tmp_path, iceberg_rest.url if is_rest else f"warehouse:{tmp_path}/warehouse", "insert")
     with scene.cluster("backup") as clone, scene.cluster("real") as real:
         client = clone.start(1, 0).client()
         wait_until(lambda: client.status("w")["stats"]["takeovers"], "the takeover")

@@ -34,11 +34,12 @@ class Backup:
     restored in place, and never told so.
     """
 
-    def __init__(self, folder: Path, url: str, kind: str, env: dict[str, str] | None = None):
+    def __init__(self, folder: Path, url: str, kind: str, env: dict[str, str] | None = None, witness: str = ""):
         self.folder, self.url, self.schema = folder, url, f"s{uuid.uuid4().hex[:12]}"
         self.env = env or s3_env("http://127.0.0.1:9")
-        if url.startswith("warehouse:"):
-            init_warehouse(url, env=self.env).check_returncode()
+        self.more_catalogs = [f"witness={witness}"] if witness else []
+        for warehouse in (it for it in (url, witness) if it.startswith("warehouse:")):
+            init_warehouse(warehouse, env=self.env).check_returncode()
         with self.cluster("real") as cluster:
             client = cluster.start(1, 1).client()
             self.query(client, f"CREATE SCHEMA {self.schema}")
@@ -58,7 +59,7 @@ class Backup:
         self.cluster("backup").adopt()
 
     def cluster(self, name: str, url: str | None = None) -> Cluster:
-        settings = {"catalog": f"lake={url or self.url}", "sweep_seconds": 1}
+        settings = {"catalog": [f"lake={url or self.url}", *self.more_catalogs], "sweep_seconds": 1}
         cluster = Cluster(self.folder / name, None, env=self.env, coordinator=settings, init=False)
         if name == "backup" and not self.is_adopted:
             cluster.adopt(move=True)
@@ -144,12 +145,11 @@ def test_a_write_whose_rows_are_there_ends_in_no_other_way(kind, ending, url, tm
     assert scene.run("TABLE t") == scene.rows
 
 
-@pytest.mark.parametrize("ledger", ["real", "backup"])
-def test_after_a_restart_a_cancel_is_too_late_while_the_catalog_is_down(ledger, iceberg_rest, tmp_path):
+def test_a_cancel_of_a_write_that_has_been_made_is_too_late_while_the_catalog_is_down(iceberg_rest, tmp_path):
     with Gateway(iceberg_rest.url) as gateway:
-        scene = (Scene if ledger == "backup" else Backup)(tmp_path, gateway.url, "insert")
+        scene = Scene(tmp_path, gateway.url, "insert")
         gateway.on(".", lambda _: Answer(503), ALWAYS)
-        with scene.cluster(ledger) as cluster:
+        with scene.cluster("backup") as cluster:
             client = cluster.start(1, 1).client()
             status = client.cancel("w")
             assert (status["state"], status["committing"]) == ("running", True)
@@ -160,17 +160,17 @@ def test_after_a_restart_a_cancel_is_too_late_while_the_catalog_is_down(ledger, 
 
 def test_no_later_cancel_wins_once_one_was_too_late(iceberg_rest, tmp_path):
     with Gateway(iceberg_rest.url) as gateway:
-        waiting = Backup(tmp_path, gateway.url, "insert")
+        scene = Backup(tmp_path, gateway.url, "insert")
+        with scene.cluster("real") as real:
+            kept = freeze_at(real.start(1, 0), gateway, REST_COMMIT)
+            real.add_worker(), wait_until(lambda: kept, "the commit"), real.coordinators[0].kill()
         gateway.on(".", lambda _: Answer(503), ALWAYS)
-        with waiting.cluster("real") as cluster:
+        with scene.cluster("backup") as cluster:
             client = cluster.start(1, 0).client()
             assert client.cancel("w")["committing"]
             gateway.clear()
-            client.wait_for("w", lambda it: it["stats"]["takeovers"])
-            status = client.cancel("w")
-            assert (status["state"], status["committing"]) == ("running", True)
-            cluster.add_worker()
-            assert client.wait_ended("w")["state"] == "complete"
+            assert client.cancel("w")["state"] != "cancelled"
+            assert client.wait_ended("w")["error"]["code"] == "COMMIT_UNKNOWN"
 
 
 def test_a_write_whose_rows_may_be_there_ends_unknown_while_its_catalog_is_down(iceberg_rest, tmp_path):
@@ -214,7 +214,7 @@ def test_a_cancel_wins_without_the_catalog_if_a_peer_has_outlived_the_writes_own
         assert Client([newcomer.url]).cancel(query)["state"] == "cancelled"
 
 
-def test_a_newcomer_that_reaches_neither_that_peer_nor_the_catalog_says_too_late_for_both(iceberg_rest, tmp_path):
+def test_a_newcomer_that_reaches_neither_that_peer_nor_the_catalog_goes_by_the_ticket(iceberg_rest, tmp_path):
     with lake_cluster(tmp_path, iceberg_rest.url, takeover_after_ms=600_000) as (cluster, gateway):
         lake = Lake(cluster, gateway, iceberg_rest.pyiceberg())
         lake.direct("CREATE TABLE t AS SELECT 1 AS n")
@@ -225,14 +225,16 @@ def test_a_newcomer_that_reaches_neither_that_peer_nor_the_catalog_says_too_late
         owner.freeze()
         newcomer = cluster.add_coordinator()
         gateway.on(".", lambda _: Answer(503), ALWAYS)
-        assert Client([newcomer.url]).cancel(query)["state"] == "running"
-        status = Client([f"http://127.0.0.1:{port}"]).cancel(query)
-        assert (status["state"], status["committing"]) == ("running", True)
+        for url in newcomer.url, f"http://127.0.0.1:{port}":
+            assert Client([url]).cancel(query)["state"] == "cancelled"
 
 
 def test_after_a_restart_a_write_is_taken_over_though_its_catalog_is_slow(iceberg_rest, tmp_path):
     with Gateway(iceberg_rest.url) as gateway:
         scene = Backup(tmp_path, gateway.url, "insert")
+        # With an empty ticket the catalog would not be asked.
+        [ticket] = matches(iceberg_rest.warehouse / scene.schema, "**/_pending*")
+        ticket.write_text("committing")
         # That is longer than a first look waits.
         gateway.on("^GET .*/tables/t ", lambda it: time.sleep(5.2) or it.forward(), ALWAYS)
         with scene.cluster("real") as cluster:

@@ -9,7 +9,6 @@ from harness import Cluster, wait_until
 from harness.known_issues import outcome, scene
 from harness.services.gateway import Answer, Gateway
 from harness.workloads.lake import ALWAYS
-from tests.faults.test_clones import take_over_and_cancel
 from tests.faults.test_restored_writes import Backup, Scene
 
 CREATE, INSERT = "CREATE TABLE w.default.t AS SELECT 1 AS n", "INSERT INTO w.default.t VALUES 2"
@@ -102,14 +101,14 @@ def test_a_restored_ledger_does_not_create_a_view_again_that_has_been_dropped(ic
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-clone-gives-another-outcome.md")
-def test_a_write_that_a_clone_has_cancelled_is_not_made_by_the_original_through_rest(iceberg_rest, tmp_path):
+def test_a_write_that_a_clone_has_failed_since_its_last_sweep_is_not_made_by_the_original(iceberg_rest, tmp_path):
     with scene():
         made = Backup(tmp_path, iceberg_rest.url, "insert")
         with made.cluster("backup") as clone:
-            clone.add_coordinator(sweep_seconds=3600)
-            state = take_over_and_cancel(clone.client())
+            clone.add_coordinator(sweep_seconds=3600, stall_seconds=1)
+            assert clone.client().wait_ended("w")["state"] == "failed"
         with made.cluster("real") as real:
             client = real.start(1, 1).client()
             client.wait_ended("w")
             rows = made.query(client, "TABLE t")
-    assert state != "cancelled" or rows == [("first",)]
+    assert rows == [("first",)]

@@ -19,7 +19,7 @@ use crate::folder::Folders;
 use crate::found::Found;
 use crate::hive::Hive;
 use crate::iceberg::{Iceberg, Wanted, metadata_tables};
-use crate::metastore::{Definition, Metastore, refuse_overlap};
+use crate::metastore::{Definition, Metastore, Witness, refuse_overlap};
 use crate::server_locations::ServerLocations;
 use crate::snapshot::{Origin, Snapshot};
 use crate::table::Table;
@@ -64,6 +64,8 @@ pub struct Catalog {
     pub(crate) readers: Readers,
     pub(crate) turns: Turns,
     pub(crate) neighbours: Neighbours,
+    /// The warehouse that records this catalog's statements, if it keeps no record of its own.
+    pub(crate) witness: Option<Arc<Witness>>,
     /// Present if the metastore is a server.
     pub(crate) locations: Option<Arc<ServerLocations>>,
     /// By schema and name. A metastore is asked with the cluster's own credentials, so its answer is the same for all
@@ -72,9 +74,23 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub(crate) fn new(metastore: Arc<dyn Metastore>, readers: Readers, neighbours: Neighbours) -> Self {
+    pub(crate) fn new(
+        metastore: Arc<dyn Metastore>,
+        readers: Readers,
+        neighbours: Neighbours,
+        witness: Option<Arc<Witness>>,
+    ) -> Self {
+        let witness = witness.filter(|_| metastore.is_server());
         let locations = metastore.is_server().then(|| Arc::new(ServerLocations::new(metastore.clone())));
-        Self { metastore, readers, neighbours, locations, turns: Turns::default(), definitions: SharedLooks::default() }
+        Self {
+            metastore,
+            readers,
+            neighbours,
+            witness,
+            locations,
+            turns: Turns::default(),
+            definitions: SharedLooks::default(),
+        }
     }
 
     pub(crate) fn packing_footers_in(mut self, store: Arc<dyn ObjectStore>) -> Self {

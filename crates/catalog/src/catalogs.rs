@@ -99,7 +99,9 @@ impl Catalogs {
         let metastores = Arc::new(Metastores(metastores));
         let readers = Readers::new(storage.vended_by(metastores.clone()), store.cloned());
         let neighbours = Neighbours::new(metastores.0.clone(), readers.storage.clone());
-        let catalog = |metastore| Catalog::new(metastore, readers.clone(), neighbours.clone());
+        // The first by name, so that all coordinators choose the same.
+        let witness = metastores.0.values().find_map(|it| it.writable()?.witness()).map(Arc::new);
+        let catalog = |metastore| Catalog::new(metastore, readers.clone(), neighbours.clone(), witness.clone());
         let by_name = metastores.0.iter().map(|(name, it)| (name.clone(), catalog(it.clone())));
         let sources = urls.iter().map(|given| (given.name.clone(), metastore::source(&given.url))).collect();
         Ok(Self { by_name: by_name.collect(), sources, metastores, storage: readers.storage })

@@ -51,9 +51,9 @@ pub use view::View;
 pub use write::gate::{InUse, LiveWrite, Queries};
 pub use write::upkeep::{CompactionSource, Deletion, Procedure};
 pub use write::{
-    Alteration, Collected, ColumnChange, ColumnDefinition, ColumnPosition, Commit, Ended, Fence, Fingerprint, IfExists,
-    Intent, Kind, Layout, Plan, Positions, Property, Request, RowSource, Settled, StoredColumn, TableDefinition,
-    TableRead, Unsettled, Verdict,
+    Alteration, Clearance, Collected, ColumnChange, ColumnDefinition, ColumnPosition, Commit, Committed, Ended, Fence,
+    Fingerprint, IfExists, Intent, Kind, Layout, Plan, Positions, Property, Request, RowSource, Settled, StoredColumn,
+    TableDefinition, TableRead, Unsettled, Verdict,
 };
 
 /// The catalog of `--tables`. A bare name is looked for there, unless its query names another.

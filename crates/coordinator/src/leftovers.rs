@@ -206,6 +206,9 @@ impl Leftovers {
         let is_unknown = !is_foreign && log.error().is_some_and(|it| it.code == ErrorCode::CommitUnknown);
         // A drop that ended unknown may have hidden a relation. Its own is then purged, and any other is put back.
         let counts_as_applied = is_applied || (is_unknown && intent.drops());
+        if has_verdict && log.state() != QueryState::Complete && !is_unknown && !is_foreign {
+            catalog.record_giving_up(&intent).await;
+        }
         let query = &log.id;
         let ended =
             Ended { query, is_applied: counts_as_applied, is_unknown, by, note: &log.note, is_foreign, is_overdue };

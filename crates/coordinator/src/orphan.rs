@@ -138,7 +138,7 @@ async fn completion(service: &QueryService, log: &QueryLog) -> Result<Option<Vec
     let failing_for = service.unsettled.0.get(&(log.id.clone(), log.owner)).map(|since| since.elapsed());
     let stall = Duration::from_secs(service.settings.stall_seconds);
     let extra = failing_for.map_or(Duration::ZERO, |it| (BRIEF_LOOK + it).min(stall.saturating_sub(it)));
-    service.completion_from_catalog(log, BRIEF_LOOK + extra).await
+    service.ending_of_orphan(log, BRIEF_LOOK + extra).await
 }
 
 /// An orphan that does not fit is left to the peers, or until it does. It fails only at its time limit. But a

@@ -23,6 +23,7 @@ use holdfast_tables::vended::{Vended, Wanted};
 use itertools::Itertools;
 
 pub use self::warehouse::WarehouseSetup;
+pub(crate) use self::warehouse::{Step, Witness};
 use crate::aliases::{Alias, Location, Matters, Place, Source};
 use crate::hive::HiveTable;
 use crate::iceberg::IcebergTable;

@@ -101,11 +101,6 @@ impl Catalog {
         Ok(Collected::Files(removed))
     }
 
-    /// Keeps every cluster from committing the intent, if its catalog can. Returns whether it has been made already.
-    pub async fn rule_out(&self, intent: &Intent, query: &QueryId) -> Result<bool> {
-        Ok(self.writable(&intent.catalog)?.rule_out(intent, query).await? == Some(Verdict::Applied))
-    }
-
     /// Whether another cluster may be about to commit the write, or a gateway may replay its request. If not, none can
     /// commit what remains in `garbage` while the marker stands, which is added to `markers`.
     ///

@@ -190,12 +190,6 @@ impl Catalog {
         metastore.passes_probe().await
     }
 
-    /// Whether the catalog shows that the intent's rows have been committed, whatever the ledger says.
-    pub async fn has_made(&self, intent: &Intent) -> Result<bool> {
-        let Operation::Write(write) = &intent.operation else { return Ok(false) };
-        self.writable(&intent.catalog)?.has_made(intent, write, &self.readers.storage).await
-    }
-
     /// How many rows a commit that was applied has added or changed, if its table still tells.
     pub async fn rows_added(&self, intent: &Intent) -> Result<Option<u64>> {
         let Intent { catalog, schema, name, operation, .. } = intent;

@@ -2,13 +2,10 @@
 //!
 //! The table is newer than any backup of the ledger. So each snapshot bears the fingerprint of the request that added it,
 //! and a request whose fingerprint its table already has is complete without being run. A warehouse also has an index
-//! of requests, which covers every statement.
+//! of requests, which covers every statement, and as a witness those of other catalogs too.
 
-use holdfast_tables::error::Result;
-
+use super::Intent;
 use super::summary::changed_rows;
-use super::{Commit, Intent, will_pass};
-use crate::Catalog;
 use crate::iceberg::TableMetadata;
 
 /// In a snapshot's summary: the digest, an `@`, and the time of the acceptance.
@@ -42,23 +39,6 @@ impl Intent {
     /// The digest of its request, and the time of the acceptance.
     pub(crate) fn request(&self) -> Option<(&str, i64)> {
         parse(self.fingerprint.as_ref()?)
-    }
-}
-
-impl Catalog {
-    /// Before each try at a commit. Only the first waits for it: a later one must get to look for its receipt, though the
-    /// storage takes no writes.
-    pub async fn note_request(&self, commit: &Commit<'_>) -> Result<()> {
-        let intent = commit.intent;
-        let Some(metastore) = self.metastore.writable().filter(|_| intent.earlier_count.is_none()) else {
-            return Ok(());
-        };
-        match metastore.note_request(commit).await {
-            Err(error) if will_pass(&error) && commit.is_unsent() && intent.changes_anything() => return Err(error),
-            Err(error) => tracing::warn!(%error, query = %commit.query, "after a restore, a repeat may be made again"),
-            Ok(()) => {}
-        }
-        Ok(())
     }
 }
 

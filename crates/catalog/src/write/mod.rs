@@ -24,6 +24,7 @@ mod manifest_list;
 mod manifests;
 mod merging;
 mod metrics;
+mod outcome;
 mod partitions;
 mod plan;
 mod properties;
@@ -61,12 +62,14 @@ pub(crate) use self::intent::{Base, Identity, Operation, TableWrite};
 pub use self::intent::{Intent, Kind};
 pub use self::layout::{Layout, StoredColumn};
 pub(crate) use self::lease::{Lease, Leases};
+pub use self::outcome::{Clearance, Committed};
 pub use self::plan::{IfExists, Plan, Request};
 pub use self::rows::{RowSource, TableRead};
 pub(crate) use self::table::{TableCommitter, latest_writes};
 pub(crate) use self::traces::Whereabouts;
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, Update};
+use crate::metastore::Witness;
 use crate::view::ViewMetadata;
 
 /// Keeps the highest position that each catalog is known to have had, apart from the catalog.
@@ -198,6 +201,11 @@ pub(crate) trait Writable: Send + Sync {
     /// Before a commit, so that [`Self::earlier_count`] will find it.
     async fn note_request(&self, _commit: &Commit<'_>) -> Result<()> {
         Ok(())
+    }
+
+    /// Its storage as the witness of other catalogs' statements, if it can be one.
+    fn witness(&self) -> Option<Witness> {
+        None
     }
 
     /// Removes what the commit of a statement that has ended may have left in the metastore itself.

@@ -108,7 +108,7 @@ impl Catalog {
         fingerprint: Option<&Fingerprint>,
     ) -> Result<Plan> {
         let metastore = self.writable(&name.catalog)?;
-        let indexed = OptionFuture::from(fingerprint.map(|it| metastore.earlier_count(it)));
+        let indexed = OptionFuture::from(fingerprint.map(|it| self.count_of_earlier_run(metastore, it)));
         let (found, position, indexed) = tokio::join!(self.look_up(metastore, name), metastore.position(), indexed);
         let ((schema, table, found), (position, previous)) = (found?, position?);
         if let Request::Rename { to_schema, to_name, .. } = &mut request {
@@ -117,6 +117,10 @@ impl Catalog {
         if matches!(request, Request::Drop { .. } | Request::Rename { .. } | Request::DropSchema { .. }) {
             self.check_reach(metastore, &schema, &table).await?;
         }
+        let in_snapshot = match (fingerprint, &found) {
+            (Some(fingerprint), Some(Relation::Table(table))) => fingerprint.earlier_count(table),
+            _ => None,
+        };
         let intent = Intent {
             token: Intent::new_token(),
             catalog: name.catalog.clone(),
@@ -130,11 +134,10 @@ impl Catalog {
             uses_private_names: true,
             logs_requests: true,
             fingerprint: fingerprint.map(Fingerprint::for_summary),
-            earlier_count: match (fingerprint, &found) {
-                (Some(fingerprint), Some(Relation::Table(table))) => fingerprint.earlier_count(table),
-                _ => None,
-            }
-            .or(indexed.transpose()?.flatten()),
+            earlier_count: match in_snapshot {
+                Some(count) => Some(count),
+                None => indexed.transpose()?.flatten(),
+            },
         };
         if intent.earlier_count.is_some() {
             return Ok(Plan { intent, layout: None });
@@ -154,7 +157,8 @@ impl Catalog {
             Box::pin(write.transition(write.files(&self.readers.storage), intent, &table)).await?;
         }
         if let Intent { operation: Operation::Write(write), token, .. } = &mut planner.plan.intent {
-            write.ticket = Ticket::plan(write, token, planner.metadata_folder.as_ref(), metastore).await?;
+            let (runs_tasks, folder) = (planner.plan.layout.is_some(), planner.metadata_folder.as_ref());
+            write.ticket = Ticket::plan(write, token, runs_tasks, folder, metastore).await?;
         }
         if cascades && planner.plan.intent.changes_anything() {
             planner.plan.intent.operation = self.plan_cascade(metastore, &planner.plan.intent).await?;

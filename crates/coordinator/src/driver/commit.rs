@@ -7,7 +7,9 @@ use arrow::array::{Int64Array, RecordBatch};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_catalog::{Catalog, Catalogs, Commit, Fence, InUse, Intent, Settled, TableName, Unsettled, Verdict};
+use holdfast_catalog::{
+    Catalog, Catalogs, Clearance, Commit, Committed, Fence, InUse, Intent, Settled, TableName, Unsettled, Verdict,
+};
 use holdfast_ledger::{Found, Ledger};
 use holdfast_plan::write::{WrittenFile, count_schema};
 use holdfast_protocol::{
@@ -57,8 +59,8 @@ pub struct Commits {
     pub memory: Arc<CommitMemory>,
     /// The largest allowance that a try has outgrown, by its write's token.
     outgrown: Cache<String, Allowance>,
-    /// The tokens of the inherited writes whose tickets have been checked.
-    with_ticket: Cache<String, ()>,
+    /// The tokens of the unsettled writes that have been cleared to commit.
+    cleared: Cache<String, ()>,
     /// Tells of each name that a commit here has given to a table or a view.
     pub new_names: broadcast::Sender<TableName>,
     /// Likewise the tables and views that each commit has dropped.
@@ -239,7 +241,7 @@ impl Commits {
             schema_room: SchemaRoom::default(),
             inherited: Arc::default(),
             memory: Arc::new(CommitMemory::new(memory_bytes)),
-            with_ticket: Cache::builder().time_to_idle(FORGET_AFTER).build(),
+            cleared: Cache::builder().time_to_idle(FORGET_AFTER).build(),
             outgrown: Cache::builder().time_to_idle(FORGET_AFTER).build(),
             new_names: broadcast::Sender::new(NEW_NAMES_KEPT),
             drops: broadcast::Sender::new(NEW_NAMES_KEPT),
@@ -274,15 +276,25 @@ impl Commits {
             note: log.note.clone(),
             fence,
         };
-        catalog.note_request(&commit).await?;
-        let Settled { verdict, is_certain } = match self.check_ticket(catalog, &commit).await {
-            Ok(()) => self.commit_within_memory(catalog, &commit).await?,
-            Err(error) if error.code == ErrorCode::CommitUnknown => Verdict::Refused(error).into(),
-            Err(error) => return Err(Unsettled::InDoubt(error)),
+        let is_cleared = self.cleared.get(&intent.token).is_some();
+        let begin = || async { Ok(catalog.begin_commit(&commit, is_cleared).await) };
+        let mut witnessed_rows = None;
+        let Settled { verdict, is_certain } = match self.memory.run_repeatable(begin).await?? {
+            Clearance::Commit => {
+                self.cleared.insert(intent.token.clone(), ());
+                self.commit_within_memory(catalog, &commit).await?
+            }
+            Clearance::OnlyLook(error) => {
+                let look = Commit { files: commit.files.clone().and(Err(error)), note: commit.note.clone(), ..commit };
+                self.commit_within_memory(catalog, &look).await?
+            }
+            Clearance::Committed(Committed { rows }) => {
+                witnessed_rows = Some(rows);
+                Verdict::Applied.into()
+            }
+            Clearance::Skipped => Verdict::Skipped.into(),
+            Clearance::Refused(error) => Verdict::Refused(error).into(),
         };
-        if verdict == Verdict::Applied {
-            catalog.remove_ticket(&intent).await;
-        }
         tracing::info!(query = %log.id, target = %intent, ?verdict, "committed");
         if let Some(name) = intent.new_name().filter(|_| verdict == Verdict::Applied) {
             let _ = self.new_names.send(name);
@@ -290,9 +302,12 @@ impl Commits {
         if let Some(dropped) = Some(intent.dropped()).filter(|it| verdict == Verdict::Applied && !it.is_empty()) {
             let _ = self.drops.send(dropped);
         }
+        self.cleared.invalidate(&intent.token);
+        let is_skipped = verdict == Verdict::Skipped;
         let withdrawn = is_certain && verdict != Verdict::Applied;
         let rows = match (verdict, &commit.files) {
             (Verdict::Refused(error), _) => return Ok((Err(error), withdrawn)),
+            _ if let Some(rows) = witnessed_rows => rows,
             (Verdict::Skipped, _) => Some(intent.earlier_count.unwrap_or(0)),
             (Verdict::Applied, Ok(files)) => Some(files.iter().map(WrittenFile::changed_rows).sum()),
             (Verdict::Applied, Err(error)) => match self.memory.run_repeatable(|| catalog.rows_added(&intent)).await {
@@ -306,17 +321,9 @@ impl Commits {
                 _ => None,
             },
         };
+        catalog.end_commit(&intent, &Committed { rows }, is_skipped).await;
         let count = self.count(log, rows.map(|rows| rows as i64)).await.map_err(Unsettled::InDoubt)?;
         Ok((Ok(count), withdrawn))
-    }
-
-    /// Only until it has passed. This coordinator's own tries leave traces that the check would take for another history's.
-    async fn check_ticket(&self, catalog: &Catalog, commit: &Commit<'_>) -> Result<(), QueryError> {
-        if commit.may_be_restored && self.with_ticket.get(&commit.intent.token).is_none() {
-            self.memory.run_repeatable(|| catalog.check_ticket(commit)).await?;
-            self.with_ticket.insert(commit.intent.token.clone(), ());
-        }
-        Ok(())
     }
 
     /// Makes one try. One that outgrows its allowance may have sent anything, so it ends in doubt, and the next gets more.
@@ -343,15 +350,20 @@ impl Commits {
         let Some(change) = &log.acceptance.change else { return Ok(None) };
         let Some(intent) = self.intent(&log.id, change).await? else { return Ok(None) };
         let catalog = self.catalog(&intent)?;
-        if !self.memory.run_repeatable(|| catalog.has_made(&intent)).await? {
+        let Some(Committed { rows }) = self.memory.run_repeatable(|| catalog.committed(&intent)).await? else {
             // It is to run on, and another history's collector may have removed its folder.
             if let Err(error) = catalog.make_landmark(&intent).await {
                 tracing::warn!(query = %log.id, %error, "a write's folder was not made again");
             }
             return Ok(None);
-        }
-        let rows = self.memory.run_repeatable(|| catalog.rows_added(&intent)).await.ok().flatten();
+        };
         self.count(log, rows.map(|rows| rows as i64)).await.map(Some)
+    }
+
+    /// Whether any history may have sent a request to commit the write, if that can be told without its catalog.
+    pub async fn has_begun(&self, log: &QueryLog) -> Option<bool> {
+        let intent = self.intent(&log.id, log.acceptance.change.as_ref()?).await.ok()??;
+        self.catalog(&intent).ok()?.has_begun_commit(&intent).await
     }
 
     fn catalog(&self, intent: &Intent) -> Result<&Catalog, QueryError> {

@@ -7,7 +7,7 @@ use holdfast_net::User;
 use holdfast_net::clock::wall_us;
 use holdfast_protocol::{Ending, Entry, ErrorCode, Outcome, QueryError, QueryId, QueryLog, Record};
 
-use super::inherited::BRIEF_LOOK;
+use super::inherited::{BRIEF_LOOK, Untold};
 use super::{QueryService, Status};
 use crate::membership::calls;
 
@@ -48,32 +48,24 @@ impl QueryService {
         outcome: Outcome,
     ) -> Result<Reading, QueryError> {
         let stats = self.view(&reading.log).await.map(|view| view.stats);
-        let mut completion = match stats {
-            _ if reading.log.can_be_cancelled() && self.ledger.is_foreign_write(&reading.log)? => {
+        let completion = match () {
+            () if !reading.log.can_be_cancelled() => None,
+            () if self.ledger.is_foreign_write(&reading.log)? => {
                 Some(self.prompt_end_of_foreign_write(&reading.log).await)
             }
-            Some(_) => None,
-            None => match self.completion_while_orphaned(&reading.log).await {
+            () => match self.ending_by_another_history(&reading.log, stats.is_some()).await {
                 Ok(completion) => completion,
-                Err(error) => {
-                    tracing::warn!(query = %reading.log.id, %error, "a write is not ended, as its catalog may have it");
-                    if outcome != Outcome::Cancelled || self.is_too_late(&reading.log, true).await? {
+                Err(Untold { cause, has_begun }) => {
+                    tracing::warn!(query = %reading.log.id, %cause, "a write is not ended, as its catalog may have it");
+                    let Some(change) = reading.log.acceptance.change.as_ref().filter(|_| outcome == Outcome::Cancelled)
+                    else {
                         return Ok(reading);
-                    }
-                    // Another cancel has found out more, and is ending the write.
-                    let reading = self.read_at_least_outline(user, &reading.log.id).await?;
-                    return if reading.log.can_be_cancelled() { Err(not_ended_yet()) } else { Ok(reading) };
+                    };
+                    self.ledger.request_cancel(&reading.log.id, &change.token).await?;
+                    return if has_begun { Ok(reading) } else { Err(awaits_catalog(&cause)) };
                 }
             },
         };
-        if outcome == Outcome::Cancelled && completion.is_none() && self.is_too_late(&reading.log, false).await? {
-            return Ok(reading);
-        }
-        // A cluster that has inherited the write may be a clone, whose original has made it since.
-        if completion.is_none() && reading.log.can_be_cancelled() && self.commits.inherited.may_contain(&reading.log.id)
-        {
-            completion = self.completion_in_warehouse(&reading.log).await;
-        }
         let (started, query) = (Instant::now(), &reading.log.id.clone());
         while reading.log.can_be_cancelled() {
             if started.elapsed() > GIVE_UP_AFTER {
@@ -102,17 +94,6 @@ impl QueryService {
         Ok(reading)
     }
 
-    /// The entries that complete the write, if a warehouse has it. No cancel of a running write waits for a server.
-    async fn completion_in_warehouse(&self, log: &QueryLog) -> Option<Vec<Entry>> {
-        let count_if_made = async {
-            let intent = self.commits.intent(&log.id, log.acceptance.change.as_ref()?).await.ok()??;
-            self.catalogs.get(&intent.catalog).filter(|catalog| !catalog.is_server())?;
-            self.commits.find(log).await.ok()?
-        };
-        let count = tokio::time::timeout(BRIEF_LOOK, count_if_made).await.ok()??;
-        Some(vec![Entry::Published(vec![count]), Entry::Ended(self.ending(log, Outcome::Complete))])
-    }
-
     /// Keeps a clone from committing a write that has ended. If its catalog is slow or down, that is left to the collector.
     async fn rule_out(&self, log: &QueryLog) {
         let refuse = async {
@@ -122,14 +103,6 @@ impl QueryService {
         };
         let patience = if self.commits.inherited.may_contain(&log.id) { BRIEF_LOOK } else { WAIT_FOR_REFUSAL };
         let _ = tokio::time::timeout(patience, refuse).await;
-    }
-
-    /// Whether the first cancel of a write that is not prepared has said that it is too late. If this is the first, it says `proposal`.
-    async fn is_too_late(&self, log: &QueryLog, proposal: bool) -> Result<bool, QueryError> {
-        match log.acceptance.change.as_ref().filter(|_| log.can_be_cancelled()) {
-            Some(change) => Ok(self.ledger.decide_cancel(&log.id, &change.token, proposal).await?),
-            None => Ok(false),
-        }
     }
 
     /// A query that is not in the ledger may be being planned, on any coordinator.
@@ -153,6 +126,14 @@ impl QueryService {
         let elapsed_us = self.ledger.clock().now_us().saturating_sub(log.acceptance.context.ledger_time_us);
         Ending::new(&log.acceptance, outcome, log.stats, elapsed_us.max(0) as u64 / 1000, wall_us())
     }
+}
+
+fn awaits_catalog(cause: &QueryError) -> QueryError {
+    let message = format!(
+        "the cancel is recorded, and ends the write as soon as its catalog says whether it has it already; ask again: {}",
+        cause.message
+    );
+    QueryError::new(ErrorCode::CatalogUnavailable, message)
 }
 
 fn not_ended_yet() -> QueryError {

@@ -1,8 +1,8 @@
 //! The queries that were live when this coordinator started.
 //!
 //! Nothing tells a restart from a ledger that was restored together with its store. So such a write may have been committed
-//! since the backup, and its catalog is asked before it is taken over or ended. While the catalog cannot be asked, the
-//! write is not taken over, and a cancel is too late, as for any write that may have been committed.
+//! since the backup, and its ticket or its catalog is asked before it is taken over or ended. While neither can tell, the
+//! write is not taken over. A cancel is then recorded, and ends the write in place of the takeover.
 //!
 //! No coordinator outlives a restore, however. So a peer that has been running since before a query was accepted proves
 //! that the query's log is whole, and the query then no longer counts as inherited.
@@ -33,6 +33,13 @@ pub struct Inherited {
     queries: Mutex<Option<HashSet<QueryId>>>,
     /// The peers that have been asked which of them they vouch for, and have not answered.
     awaited_peers: Mutex<HashSet<NodeId>>,
+}
+
+/// An inherited write whose catalog cannot be asked whether it has it.
+pub(super) struct Untold {
+    pub cause: QueryError,
+    /// Whether another history is known to have got as far as its commit.
+    pub has_begun: bool,
 }
 
 impl Inherited {
@@ -82,9 +89,59 @@ impl QueryService {
         peers.iter().any(|peer| peer.state != NodeState::Gone && awaited.contains(&peer.id))
     }
 
-    /// For a cancel. Whoever takes the write over has asked already, and would go on to prepare it meanwhile.
-    /// Fails if neither the catalog nor a peer tells in time.
-    pub(super) async fn completion_while_orphaned(&self, log: &QueryLog) -> Result<Option<Vec<Entry>>, QueryError> {
+    /// For a cancel: the entries that end the write otherwise, because of what another history of its log has done.
+    pub(super) async fn ending_by_another_history(
+        &self,
+        log: &QueryLog,
+        has_owner: bool,
+    ) -> Result<Option<Vec<Entry>>, Untold> {
+        if !self.commits.inherited.may_contain(&log.id) {
+            return Ok(None);
+        }
+        let has_begun = match tokio::time::timeout(BRIEF_LOOK, self.commits.has_begun(log)).await.ok().flatten() {
+            Some(false) => return Ok(None),
+            // Its owner has asked the catalog already, but this may be a clone whose original has made it since.
+            None if has_owner => return Ok(self.completion_in_warehouse(log).await),
+            known => known.is_some(),
+        };
+        let completion = self.completion_while_orphaned(log).await.map_err(|cause| Untold { cause, has_begun })?;
+        let is_in_doubt = has_begun && self.commits.inherited.may_contain(&log.id);
+        Ok(completion.or_else(|| is_in_doubt.then(|| self.ending_while_another_commits(log))))
+    }
+
+    /// The entries that end an orphan in place of its takeover: another history has ended it, or a cancel is waiting.
+    pub async fn ending_of_orphan(&self, log: &QueryLog, patience: Duration) -> Result<Option<Vec<Entry>>, QueryError> {
+        let Some(change) = log.acceptance.change.as_ref().filter(|_| log.can_be_cancelled()) else { return Ok(None) };
+        let completion = self.completion_from_catalog(log, patience).await?;
+        if completion.is_some() || !self.ledger.is_cancel_requested(&log.id, &change.token).await? {
+            return Ok(completion);
+        }
+        Ok(Some(match self.commits.has_begun(log).await {
+            Some(true) => self.ending_while_another_commits(log),
+            _ => vec![Entry::Ended(self.ending(log, Outcome::Cancelled))],
+        }))
+    }
+
+    fn ending_while_another_commits(&self, log: &QueryLog) -> Vec<Entry> {
+        let message = "the write is stopped here, but a copy of this cluster, or this one before a restore, has begun to \
+                       commit it; only its table can tell whether it took effect";
+        vec![Entry::Ended(self.ending(log, Outcome::Failed(QueryError::new(ErrorCode::CommitUnknown, message))))]
+    }
+
+    /// The entries that complete the write, if a warehouse has it. No cancel of a running write waits for a server.
+    async fn completion_in_warehouse(&self, log: &QueryLog) -> Option<Vec<Entry>> {
+        let count_if_made = async {
+            let intent = self.commits.intent(&log.id, log.acceptance.change.as_ref()?).await.ok()??;
+            self.catalogs.get(&intent.catalog).filter(|catalog| !catalog.is_server())?;
+            self.commits.find(log).await.ok()?
+        };
+        let count = tokio::time::timeout(BRIEF_LOOK, count_if_made).await.ok()??;
+        Some(vec![Entry::Published(vec![count]), Entry::Ended(self.ending(log, Outcome::Complete))])
+    }
+
+    /// Asks the catalog, until the log moves on: whoever takes the write over has asked already, and would go on to
+    /// prepare it meanwhile. Fails if neither the catalog nor a peer tells in time.
+    async fn completion_while_orphaned(&self, log: &QueryLog) -> Result<Option<Vec<Entry>>, QueryError> {
         let has_grown = |found| matches!(found, Found::Query(it) if it.log.next_position > log.next_position);
         let moves_on = async {
             loop {
@@ -115,7 +172,7 @@ impl QueryService {
 
     /// The entries that complete a write, if another history of its log has committed it. They end it with
     /// `COMMIT_UNKNOWN` if its catalog has nothing left to tell by. Fails if the catalog cannot be asked.
-    pub async fn completion_from_catalog(
+    async fn completion_from_catalog(
         &self,
         log: &QueryLog,
         patience: Duration,

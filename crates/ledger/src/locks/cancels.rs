@@ -1,24 +1,25 @@
-//! Whether the cancels of a write may end it before it is prepared. The first cancel decides that for all.
+//! A cancel that has to wait for a write's catalog, which alone knows whether a forgotten history has committed the write.
 //!
-//! One that cannot rule out that a forgotten history has committed the write says that it is too late, and no later cancel
-//! may then prove it wrong. An entry in the log would fence the write's owner. So the decision is a key among the write's
-//! locks, which is too short to name any, and goes with them.
+//! Whoever would take the write over ends it instead. An entry in the log would fence the write's owner. So the request
+//! is a key among the write's locks, which is too short to name any, and goes with them.
 
 use holdfast_protocol::QueryId;
 
 use crate::kv::Read;
 use crate::{Ledger, LedgerError, keys};
 
-const TOO_LATE: &[u8] = b"too late";
-const IN_TIME: &[u8] = b"in time";
-
 impl Ledger {
-    /// Proposes whether it is too late to cancel the write with this token, and returns what was proposed first. It is not too
-    /// late for a write that has been retired, whose log has the answer.
-    pub async fn decide_cancel(&self, query: &QueryId, token: &str, is_too_late: bool) -> Result<bool, LedgerError> {
-        let key = keys::lock(query, &format!("{token}-cancel"));
-        self.create_unless_retired(query, key.clone(), if is_too_late { TOO_LATE } else { IN_TIME }.into()).await?;
-        let [decided] = self.kv.read_each([Read::all(&key)]).await?;
-        Ok(decided.iter().any(|pair| pair.value == TOO_LATE))
+    /// Records that the write with this token is to be cancelled, unless it has been retired.
+    pub async fn request_cancel(&self, query: &QueryId, token: &str) -> Result<(), LedgerError> {
+        self.create_unless_retired(query, cancel_key(query, token), b"asked".into()).await
     }
+
+    pub async fn is_cancel_requested(&self, query: &QueryId, token: &str) -> Result<bool, LedgerError> {
+        let [found] = self.kv.read_each([Read::all(&cancel_key(query, token))]).await?;
+        Ok(!found.is_empty())
+    }
+}
+
+fn cancel_key(query: &QueryId, token: &str) -> String {
+    keys::lock(query, &format!("{token}-cancel"))
 }

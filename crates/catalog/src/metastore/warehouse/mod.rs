@@ -4,7 +4,7 @@
 //! _catalog/00000000000000000001.json ...
 //! _catalog/head-POSITION-TOKEN ...
 //! _catalog.probe
-//! _requests/DIGEST.json ...
+//! _requests/DIGEST.json, DIGEST-other.json ...
 //! SCHEMA/NAME-TOKEN/metadata/, data/
 //! ```
 //!
@@ -22,6 +22,7 @@ mod repair;
 mod requests;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::sync::Arc;
 
@@ -34,6 +35,7 @@ use holdfast_tables::storage::{Storage, parse_address};
 pub use self::init::WarehouseSetup;
 use self::log::Log;
 use self::record::{Pointer, State};
+pub use self::witness::{Step, Witness};
 use super::{Definition, Metastore, refuse_overlap};
 use crate::aliases::{Alias, Location, Matters, Place};
 use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
@@ -301,6 +303,10 @@ impl Writable for Warehouse {
 
     async fn note_request(&self, commit: &Commit<'_>) -> Result<()> {
         self.index_request(commit).await
+    }
+
+    fn witness(&self) -> Option<Witness> {
+        Some(Witness::new(self))
     }
 
     fn waiting_appends(&self) -> Option<&WaitingAppends> {

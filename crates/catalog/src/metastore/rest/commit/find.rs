@@ -12,14 +12,13 @@ use holdfast_tables::storage::Storage;
 use super::{Driver, RestCatalog, drive, statement};
 use crate::write::{Base, Commit, Fence, Intent, TableWrite, Unsettled, Verdict, will_pass};
 
-/// Returns false only if the write was never made. Fails with `COMMIT_UNKNOWN` if nothing is left to tell by.
+/// Whether the catalog shows the write. Fails with `COMMIT_UNKNOWN` if nothing is left to tell by.
 pub async fn has_made(catalog: &RestCatalog, storage: &Storage, intent: &Intent, write: &TableWrite) -> Result<bool> {
     catalog.check_id(intent)?;
-    let is_shown = match write.base {
-        Base::New(_) => has_created(catalog, storage, intent, write).await?,
-        _ => has_added_snapshot(catalog, storage, intent).await?,
-    };
-    if is_shown { Ok(true) } else { write.check_ticket(storage, intent).await.map(|()| false) }
+    match write.base {
+        Base::New(_) => has_created(catalog, storage, intent, write).await,
+        _ => has_added_snapshot(catalog, storage, intent).await,
+    }
 }
 
 async fn has_created(catalog: &RestCatalog, storage: &Storage, intent: &Intent, write: &TableWrite) -> Result<bool> {
