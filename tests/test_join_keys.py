@@ -9,7 +9,7 @@ from collections.abc import Iterator
 import duckdb
 import pytest
 
-from harness import Client, Cluster
+from harness import Client, Cluster, QueryFailed
 
 ROWS = 240_000
 SIZES = {
@@ -101,6 +101,36 @@ def test_any_join_on_either_of_several_keys_is_hashed(on, sizes, client, duck):
         sql += " ORDER BY 1, 2, 3"
         assert "NestedLoopJoin" not in str(client.query(f"EXPLAIN {sql}").rows), sql
         assert client.query(sql).rows == duck.execute(sql).fetchall(), sql
+
+
+# Only the rows of tenant 0 have a number as their `reference`.
+PAYMENTS = "(SELECT *, IF(tenant = 0, CAST(n + 2 AS varchar), 'see invoice') AS reference FROM big) a"
+
+
+@pytest.mark.parametrize(
+    ("alternative", "more"),
+    [
+        ("a.tenant = 0 AND CAST(a.reference AS bigint) = b.n", ROWS // 2 - 1),
+        ("a.tenant <> 0 AND b.n = a.n / a.tenant + 1", ROWS // 2 - 1),
+        ("b.note = 'none' AND CAST(a.reference AS bigint) = b.n", 0),
+        ("a.tenant = 0 AND b.tenant = 0 AND CAST(a.reference AS bigint) = b.n / (1 - b.tenant)", ROWS // 2 - 1),
+        # Both sides are needed to guard the one row that fails.
+        ("a.n <> b.tenant * 0 + 5 AND a.n + 1 + 0 / (a.n - 5) = b.n", ROWS - 2),
+    ],
+)
+def test_a_condition_guards_the_key_of_its_alternative(alternative, more, client):
+    assert count(client, f"{PAYMENTS} JOIN big b ON a.n = b.n OR ({alternative})") == ROWS + more
+
+
+def test_an_alternative_guards_the_next(client):
+    on = "a.n = b.n OR (a.id = b.id AND 1 / (a.n - b.n) > 0)"
+    assert count(client, f"big a JOIN big b ON {on}") == ROWS
+
+
+@pytest.mark.parametrize("guard", ["a.tenant = 1", "b.n = 9", "a.n > b.n"])
+def test_the_key_of_an_alternative_fails_for_a_pair_that_nothing_guards(guard, client):
+    with pytest.raises(QueryFailed, match="see invoice"):
+        count(client, f"{PAYMENTS} JOIN big b ON a.n = b.n OR ({guard} AND CAST(a.reference AS bigint) = b.n)")
 
 
 @pytest.mark.parametrize("test", ["EXISTS", "NOT EXISTS"])
