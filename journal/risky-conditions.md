@@ -33,6 +33,33 @@ The late check runs on the joined rows. CPU milliseconds of the workers, at SF1 
 
 The second is the worst case: the query does nothing else, and each order is checked for four more rows. `TRY_CAST` avoids it.
 
+## Items of a select list
+`SELECT revenue / orders ... ORDER BY orders DESC LIMIT 10` failed for a shop without orders, though the `LIMIT` drops it.
+
+| option | |
+|---|---|
+| Compute the item after the `LIMIT` | Built, and undone in `89e35e97`. The sort carried the item's inputs, and wide ones ran a worker out of memory. It also put the work into one task. |
+| Do so only if the inputs are narrow | Not built. Whether a query fails would depend on an estimate. |
+| A second column that holds the failure, as in a scalar subquery | Not built. It computes the item twice for every row. |
+| **Compute it once, as a row of its value and its failure** | Chosen (`optimize/risky_items.rs`). |
+
+The row keeps the column's name, so sorts, windows and filters pass it on unchanged. The first operator that reads it raises the failure, and an
+item above that reads it can be put off in turn. So one rule covers `LIMIT`, `OFFSET`, `QUALIFY`, `DISTINCT ON` and `FILTER`. It runs after the
+others, which cannot look into a closure. It costs 16 bytes a row for each such item.
+
+## Keys within an `OR`
+A large join on `a = b OR (guard AND risky = c)` becomes a hash join for each alternative, and a key is computed without its guard.
+
+| option | |
+|---|---|
+| Try every pair if a key may fail | All arithmetic on whole numbers may, so `a.n + 1 = b.n` would never end on large tables. |
+| Compute the key only where its own side's conditions hold | Misses a guard on the other side, on both, or in an earlier alternative. |
+| Take a key that fails for NULL | Gives rows where the same query over small tables fails. |
+| **Both of the last two, and a join of the rows whose key has failed** | Chosen (`optimize/alternative_keys.rs`). |
+
+That join applies the conditions in their order, so it fails or gives no row. It costs one more scan of each side. It tries pairs only for a row that
+fails and that only a condition on both sides guards.
+
 ## Wrong guesses
 - **That `n <> 0 AND 10 / n > 1` failed too.** We built kernels for `AND` and `OR` that gave each operand only the open rows, and their tests
   passed. They also passed on the build before: DataFusion tries an operand again on those rows. The kernels were removed (they are in "A condition that

@@ -1,17 +1,15 @@
-# A select list can raise an error for a row that a sorted `LIMIT`, `QUALIFY` or an aggregate's `FILTER` then drops
+# An item of a `WITH` query that is computed once can raise an error for a row that all its readers drop
 Kind: promise. State: open.
 
 **Found by** an independent test of plain use.
 
-**Showed.** `SELECT revenue / orders FROM shops ORDER BY orders DESC LIMIT 10` gives `DIVISION_BY_ZERO` if any shop has no orders, and Trino answers.
-So does `SELECT max(r) FILTER (WHERE k <> 0) FROM (SELECT k, 10 / k r FROM t)`, an item beneath `QUALIFY`,
-and one of a `WITH` query with a window that is named twice, for a row that both readers drop.
+**Showed.** `WITH t AS MATERIALIZED (SELECT k, 10 / k r FROM u) SELECT r FROM t ORDER BY k DESC LIMIT 1` gives `DIVISION_BY_ZERO` if any `k` is 0. So does a `WITH` query with a window that is named twice,
+where Trino answers. The same item written in place, in a subquery or in a `WITH` query that is copied [no longer fails](sql-top-n-fails-for-a-dropped-row.md).
 
-**Cause.** An item is computed where it is written, and only conditions move beneath it.
+**Cause.** Such a query is planned by itself, and its columns' types are fixed before its readers are planned. So it cannot hand them a failure as a value.
 
-**Fix.** Tried and undone. We computed an item that may fail, and that no key reads, after a `LIMIT` of up to 100,000 rows. That gave the right answers, but the sort then carried
-the item's inputs, and an independent test showed that wide ones made it worse than before. A fix must weigh their width, or carry the failure as a value. The other shapes were not tried.
+**Fix.** Not built. The shared rows would have to hold the outcome of each risky item that no reader needs for every row.
 
-**Workaround.** Wrap the expression in `try`, or sort and cut in a subquery.
+**Workaround.** Wrap the expression in `try`, or compute it in the readers.
 
-**Test.** `tests/known_issues/test_sql.py::test_a_select_list_fails_for_no_row_that_is_dropped_later`
+**Test.** `tests/known_issues/test_sql.py::test_a_shared_select_list_fails_for_no_row_that_its_readers_drop`

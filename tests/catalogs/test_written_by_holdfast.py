@@ -103,6 +103,9 @@ def test_trino_and_holdfast_read_each_others_views(lakehouse):
     lakehouse.agree(lakehouse.trino, "DESCRIBE lake.db.trinos", "DESCRIBE lake.db.holdfasts")
     assert "SECURITY INVOKER" in lakehouse.trino("SHOW CREATE VIEW lake.db.nested")[0][0]
     assert "COMMENT 'theirs' SECURITY DEFINER" in lakehouse.holdfast("SHOW CREATE VIEW lake.db.trinos")[0][0]
+    casts = "n::text AS s, (n + 1)::numeric(30, 2)::float8 AS f, CAST(n AS int8) AS i"
+    lakehouse.holdfast(f"CREATE VIEW lake.db.casts AS SELECT {casts} FROM lake.db.viewed WHERE n BETWEEN -5 AND 9")
+    lakehouse.agree(lakehouse.trino, "SELECT * FROM lake.db.casts")
     lakehouse.spark("CREATE VIEW lake.db.sparks AS SELECT 7 / 2 AS half")
     assert "written for spark" in lakehouse.failure("SELECT * FROM lake.db.sparks").message
 

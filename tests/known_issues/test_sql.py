@@ -20,13 +20,10 @@ def test_any_correlation_guards_the_select_list(new_cluster, tables):
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/sql-item-fails-for-a-row-that-is-dropped-later.md"
 )
-@pytest.mark.parametrize(
-    "sql", ["SELECT max(r) FILTER (WHERE k <> 0) FROM {}", "SELECT r FROM {} ORDER BY k = 1 DESC LIMIT 1"]
-)
-def test_a_select_list_fails_for_no_row_that_is_dropped_later(sql, new_cluster, tables):
-    rows = "(SELECT k, 10 / k r FROM (VALUES 0, 1, 2) t(k))"
+def test_a_shared_select_list_fails_for_no_row_that_its_readers_drop(new_cluster, tables):
+    sql = "WITH t AS {} (SELECT k, 10 / k r FROM (VALUES 0, 1, 2) u(k)) SELECT r FROM t ORDER BY k DESC LIMIT 1"
     with scene():
         client = new_cluster(tables).start(1, 1).client()
-        assert outcome(client, f"SELECT max(r) FROM {rows} WHERE k <> 0") == [(10,)]
+        assert outcome(client, sql.format("")) == [(5,)]
 
-    assert outcome(client, sql.format(rows)) == [(10,)]
+    assert outcome(client, sql.format("MATERIALIZED")) == [(5,)]

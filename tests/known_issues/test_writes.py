@@ -53,7 +53,7 @@ def trino_on_lake(tmp_path_factory, iceberg_rest):
 @pytest.mark.xdist_group("trino_on_lake")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-views-that-trino-cannot-read.md")
 def test_trino_reads_every_view_that_holdfast_creates(lake, trino_on_lake):
-    values = ["'a'", "CAST('a' AS char(3))", "TIMESTAMP '2020-01-01 10:00:00.123456789'", "1::bigint"]
+    values = ["'a'", "CAST('a' AS char(3))", "TIMESTAMP '2020-01-01 10:00:00.123456789'", "median(1)"]
     with scene():
         for n, value in enumerate(values):
             assert lake.run(f"CREATE VIEW v{n} AS SELECT {value} AS x") == "complete"

@@ -345,3 +345,53 @@ SELECT id FROM (VALUES 1, 2) a(id) WHERE EXISTS (SELECT 1 FROM (VALUES '1', '7',
 WITH a(id, day) AS (VALUES (1, 7)), b(g, day, s) AS (VALUES (1, 7, '5'), (2, 7, 'n/a'))
 SELECT (SELECT min(x) FROM (SELECT IF(s = 'n/a', 0, CAST(s AS integer)) x, CAST(s AS integer) y FROM b WHERE g = a.id AND b.day = a.day)) FROM a;
 --> extension integer | [[5]]
+
+-- An item fails only for a row that a sorted LIMIT keeps, unless the sort reads it.
+SELECT revenue / orders, orders FROM (VALUES (100, 5), (0, 0), (20, 2)) t(revenue, orders) ORDER BY orders DESC LIMIT 2;
+--> extension integer, integer | [[20, 5], [10, 2]]
+SELECT sum(revenue) / sum(orders) FROM (VALUES (1, 100, 5), (2, 0, 0), (3, 20, 2)) t(id, revenue, orders) GROUP BY id ORDER BY sum(orders) OFFSET 1 LIMIT 2;
+--> extension bigint | [[10], [20]]
+SELECT revenue / orders FROM (VALUES (100, 5), (0, 0), (20, 2)) t(revenue, orders) ORDER BY orders OFFSET 1;
+--> extension integer | [[10], [20]]
+SELECT revenue / orders FROM (VALUES (100, 5), (0, 0), (100, 5)) t(revenue, orders) ORDER BY orders DESC FETCH FIRST 1 ROW WITH TIES;
+--> extension integer | [[20], [20]]
+SELECT revenue / orders FROM (VALUES (100, 5), (0, 0), (20, 2)) t(revenue, orders) ORDER BY orders LIMIT 2;
+--> fails DIVISION_BY_ZERO
+SELECT revenue / orders AS r FROM (VALUES (100, 5), (0, 0), (20, 2)) t(revenue, orders) ORDER BY orders DESC, r LIMIT 2;
+--> fails DIVISION_BY_ZERO
+SELECT revenue / orders AS r, revenue + 1 FROM (VALUES (100, 5), (90, 1), (20, 2)) t(revenue, orders) ORDER BY -r LIMIT 2;
+--> integer, integer | [[90, 91], [20, 101]]
+SELECT 100 / k, 100 / k + 1, 100 / k IS NULL FROM (VALUES 0, 5, NULL) t(k) ORDER BY k DESC NULLS FIRST LIMIT 2;
+--> extension integer, integer, boolean | [[null, null, true], [20, 21, false]]
+SELECT CAST(s AS timestamp(0) with time zone), ARRAY[1 / k], ROW(CAST(s AS timestamp(0)), k)
+FROM (VALUES (0, 'n/a'), (1, '2024-01-01 10:00 Asia/Tokyo')) t(k, s) ORDER BY k DESC LIMIT 1;
+--> extension timestamp(0) with time zone, array(integer), row(timestamp(0), integer) | [["2024-01-01 10:00:00 Asia/Tokyo", [1], ["2024-01-01 10:00:00", 1]]]
+SELECT CAST(s AS integer) FROM (VALUES (0, 'dropped'), (1, 'kept')) t(k, s) ORDER BY k DESC LIMIT 1;
+--> fails INVALID_VALUE: kept
+SELECT r + 1 FROM (SELECT k, 10 / (k * (k - 3)) r FROM (VALUES 0, 1, 2, 3) t(k) ORDER BY k DESC LIMIT 3) ORDER BY k LIMIT 2;
+--> extension integer | [[-4], [-4]]
+SELECT sum(r) FROM (SELECT 10 / k r FROM (VALUES 0, 1, 2) t(k) ORDER BY k DESC LIMIT 2);
+--> extension bigint | [[15]]
+SELECT id, (SELECT 10 / k FROM (VALUES 0, 1, 2) b(k) WHERE k <= id ORDER BY k DESC LIMIT 1) FROM (VALUES 1, 2) a(id);
+--> extension integer, integer | [[1, 10], [2, 5]]
+
+-- The same for QUALIFY, DISTINCT ON, a filter on a window's result, and an aggregate's FILTER.
+SELECT g, 10 / k FROM (VALUES (1, 0), (1, 2), (2, 5)) t(g, k) QUALIFY row_number() OVER (PARTITION BY g ORDER BY k DESC) = 1;
+--> extension integer, integer | [[1, 5], [2, 2]]
+SELECT g, 10 / k FROM (VALUES (1, 0), (1, 2), (2, 5)) t(g, k) QUALIFY row_number() OVER (PARTITION BY g ORDER BY k) = 1;
+--> extension fails DIVISION_BY_ZERO
+SELECT DISTINCT ON (g) g, 10 / k FROM (VALUES (1, 0), (1, 2), (2, 5)) t(g, k) ORDER BY g, k DESC;
+--> extension integer, integer | [[1, 5], [2, 2]]
+SELECT r FROM (SELECT r, rank() OVER (ORDER BY k DESC) n FROM (SELECT k, 10 / k r FROM (VALUES 0, 1, 2) t(k))) WHERE n < 3;
+--> extension integer | [[5], [10]]
+SELECT max(r) FILTER (WHERE k <> 0), sum(r + 1) FILTER (WHERE k > 1), count(*) FROM (SELECT k, 10 / k r FROM (VALUES 0, 1, 2) t(k));
+--> extension integer, bigint, bigint | [[10, 6, 3]]
+SELECT k % 2, array_agg(r ORDER BY r) FILTER (WHERE k <> 0), count(DISTINCT r) FILTER (WHERE k > 0)
+FROM (SELECT k, 10 / k r FROM (VALUES 0, 1, 2) t(k)) GROUP BY 1;
+--> extension integer, array(integer), bigint | [[0, [5], 1], [1, [10], 1]]
+SELECT sum(10 / coalesce(r, 0)) FILTER (WHERE k <> 0) FROM (SELECT k, 10 / k r FROM (VALUES 0, 1, 2) t(k));
+--> extension bigint | [[3]]
+SELECT max(r) FILTER (WHERE k < 2) FROM (SELECT k, 10 / k r FROM (VALUES 0, 1, 2) t(k));
+--> fails DIVISION_BY_ZERO
+SELECT max(r) FILTER (WHERE k <> 0), min(r) FROM (SELECT k, 10 / k r FROM (VALUES 0, 1, 2) t(k));
+--> fails DIVISION_BY_ZERO

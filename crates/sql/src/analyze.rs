@@ -14,13 +14,14 @@ use crate::bind::{
 };
 use crate::limits::Memory;
 use crate::optimize::{
-    Capacity, avoid_cliffs, declare_recursions_nullable, guard_risky_conditions, optimize, share_scans,
+    Capacity, avoid_cliffs, declare_recursions_nullable, guard_risky_conditions, guard_risky_items, optimize,
+    share_scans,
 };
 use crate::pin::{pin, reached};
 use crate::plan::{Plans, SharedPlan};
 use crate::statement::{self, Description, Mode, Request, guards};
 use crate::syntax::ast::WriteAction;
-use crate::syntax::{SqlError, calls};
+use crate::syntax::{SqlError, calls, with_portable_casts};
 use crate::{PlanKey, Tables, WriteTarget, classify, limits, metadata, reads};
 
 pub struct Analyzed {
@@ -237,6 +238,9 @@ async fn analyze_write(
         if let (CreateView { view, .. }, Some(words)) = (&mut asked, &request.query.join_words) {
             let (reading, _) = reading_of(&request.query, &pinned, &context).map_err(render)?;
             words.spell_out(&mut view.sql, reading.join_words.is_none());
+        }
+        if let CreateView { view, .. } = &mut asked {
+            view.sql = with_portable_casts(&view.sql).map_err(|error| error.render(&view.sql))?;
         }
         let target = write.target(&context).map_err(render)?;
         Ok((request, pinned, context, target, asked))
@@ -470,7 +474,7 @@ fn answer(
 
 fn optimized(Bound { plans, columns, .. }: Bound, request: &Request, capacity: Capacity) -> Result<Analyzed, SqlError> {
     plans.iter().try_for_each(limits::check_plan)?;
-    let plans = share_scans(plans.optimize(optimize)?)?;
+    let plans = share_scans(plans.optimize(optimize)?)?.rewrite(|plan, _| guard_risky_items(plan))?;
     let plans = plans.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
     let Plans { root, shared, .. } =
         plans.rewrite(|plan, _| declare_recursions_nullable(guard_risky_conditions(plan)?))?;

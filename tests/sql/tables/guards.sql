@@ -14,3 +14,10 @@ SELECT id FROM big WHERE (k <> 7 AND 100 / (k - 7) < 1) OR id = 400;
 SELECT id FROM (SELECT id, 100 / (k - 7) AS share FROM big WHERE abs(k - 7) > 0) WHERE share > 10;
 SELECT id FROM big WHERE k <> 7 AND (SELECT max(id) FROM small) / (k - 7) > 1;
 SELECT id, try(100 / (k - 7) > 10 OR k = 7) FROM big;
+
+-- An item fails only for a row that is kept, also where its failure passes from task to task.
+SELECT count(share) FROM (SELECT 100 / (k - 7) AS share FROM big WHERE k IS NOT NULL ORDER BY k = 7, id LIMIT 50); -- gives 50
+SELECT id, 100 / (k - 7) FROM big WHERE k IS NOT NULL ORDER BY k <> 7, id LIMIT 5; -- fails DIVISION_BY_ZERO
+SELECT id, 100 % (k - 7) FROM big WHERE k IS NOT NULL QUALIFY row_number() OVER (PARTITION BY b ORDER BY k = 7, id) <= 3;
+SELECT id, 100 % (k - 7) FROM big WHERE k IS NOT NULL QUALIFY row_number() OVER (ORDER BY k = 7, id) BETWEEN 5 AND 9;
+SELECT b, sum(share) FILTER (WHERE k <> 7), count(DISTINCT share) FILTER (WHERE k > 7) FROM (SELECT *, 100 % (k - 7) AS share FROM big) GROUP BY b;

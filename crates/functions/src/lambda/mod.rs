@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use attempt::{null_on_failure, true_on_failure, try_};
 pub use callable::Callable;
-pub use carried::{fails, failure_of, unless_failed};
+pub use carried::{fails, failure_of, outcome_of, unless_failed, value_of};
 pub use closure::Closure;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::{Lambda as LambdaExpr, LambdaVariable};

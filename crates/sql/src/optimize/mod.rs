@@ -23,6 +23,7 @@ mod patches;
 mod plain_choices;
 mod repeated_keys;
 mod risky_conditions;
+mod risky_items;
 mod selectivity;
 mod shared_scans;
 mod single_distinct;
@@ -61,6 +62,7 @@ use patches::{
     keep_column_of_series,
 };
 pub use risky_conditions::{early_check, finish as guard_risky_conditions, may_be_key};
+pub use risky_items::defer_failures as guard_risky_items;
 pub use shared_scans::rewrite as share_scans;
 use unused_marks::EliminateUnusedMarks;
 

@@ -17,7 +17,7 @@ mod walk;
 pub use error::SqlError;
 pub use lexer::{first_token, first_tokens};
 pub use parameters::{bind_parameters, count_parameters};
-pub use parser::{is_plain_name, parse, parse_expression, parse_stored};
+pub use parser::{is_plain_name, parse, parse_expression, parse_stored, with_portable_casts};
 pub use walk::{Node, calls, joins_using, names, tables};
 
 type Result<T> = std::result::Result<T, SqlError>;

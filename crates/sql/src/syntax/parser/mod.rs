@@ -12,6 +12,7 @@ mod json;
 mod json_table;
 mod literal;
 mod pipe;
+mod portable_casts;
 mod primary;
 mod procedure;
 mod query;
@@ -24,6 +25,8 @@ mod transaction;
 mod types;
 mod upkeep;
 mod write;
+
+pub use portable_casts::with_portable_casts;
 
 use super::ast::{Expr, Ident, Name, Span, Statement};
 use super::lexer::{Kind, Token, tokenize};
