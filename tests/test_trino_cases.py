@@ -6,6 +6,7 @@ The Rust test `cases` runs the same files in one process, which is quicker but h
 import json
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -48,6 +49,8 @@ def check(file: Path, url: str, wanted: Callable[[Case], bool], passes: Callable
 @pytest.mark.xdist_group("trino")
 def test_trino_gives_the_written_answers(file, trino_url):
     def passes(case: Case, answer: str) -> bool:
+        if case.trinos:
+            return is_as_written(replace(case, expected=case.trinos), answer) and not is_as_written(case, answer)
         return not answer.startswith("fails") if case.expected.startswith("refused") else is_as_written(case, answer)
 
     check(file, trino_url, lambda case: "extension" not in case.marks, passes)

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import requests
 
-# A line that sets the zone, or a statement and perhaps its answer.
-ENTRY = re.compile(r"^-- zone: (\S+)$|^(?!--|$)(.*?);(?:\s+--> ([^\n]*))?$", re.M | re.S)
+# A line that sets the zone, or a statement, perhaps its answer, and perhaps the other answer that Trino gives.
+ENTRY = re.compile(r"^-- zone: (\S+)$|^(?!--|$)(.*?);(?:\s+--> ([^\n]*)(?:\n-- Trino: ([^\n]*))?)?$", re.M | re.S)
 MARKS = {"extension", "approx", "named"}
 
 
@@ -26,6 +26,8 @@ class Case:
     line: int
     # Where the case ends in its file.
     end: int
+    # Trino's answer, where that is wrong and so not the expected one.
+    trinos: str | None = None
 
 
 def read_cases(text: str) -> list[Case]:
@@ -37,7 +39,8 @@ def read_cases(text: str) -> list[Case]:
         words, marks = (entry[3] or "").split(" "), set()
         while words and words[0] in MARKS:
             marks.add(words.pop(0))
-        cases.append(Case(entry[2], zone, marks, " ".join(words), text.count("\n", 0, entry.start()) + 1, entry.end()))
+        line = text.count("\n", 0, entry.start()) + 1
+        cases.append(Case(entry[2], zone, marks, " ".join(words), line, entry.end(), entry[4]))
     return cases
 
 

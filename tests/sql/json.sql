@@ -2,7 +2,8 @@
 SELECT JSON '{"b": 1, "a": [true, null], "b": {"z": 0, "y": ""}}', JSON 'null' IS NULL, json_format(JSON ' [1, "a"] '), JSON '{"a":1,"b":2}' = JSON '{"b":2,"a":1}';
 --> json, boolean, varchar, boolean | [["{\"a\":[true,null],\"b\":{\"y\":\"\",\"z\":0}}", false, "[1,\"a\"]", true]]
 SELECT json_parse('[1.0, 1.50, 1e2, 1E-2, 100000000000000000000000, -0, -0.0, 0.1234567890123456789012, 1e400, 12345678.9, 0.00001]');
---> json | [["[1.0,1.5,100.0,0.01,100000000000000000000000,0,-0.0,0.12345678901234568,\"Infinity\",1.23456789E7,1.0E-5]"]]
+--> json | [["[1.0,1.5,100.0,0.01,100000000000000000000000,0,-0.0,0.1234567890123456789012,\"Infinity\",1.23456789E7,1.0E-5]"]]
+-- Trino: json | [["[1.0,1.5,100.0,0.01,100000000000000000000000,0,-0.0,0.12345678901234568,\"Infinity\",1.23456789E7,1.0E-5]"]]
 SELECT json_parse('{"\uffff": "\u0001\/\b\"\\", "😀": "é\uD83D\uDE00"}');
 --> json | [["{\"\\uD83D\\uDE00\":\"é\\uD83D\\uDE00\",\"￿\":\"\\u0001/\\b\\\"\\\\\"}"]]
 SELECT s, try(json_parse(s)) FROM (VALUES '', '01', '[1,]', '{"a" 1}', '1 2', 'NaN', '"\x"', '1.', 'nul', '[[]]', ' 7 ') t(s);
@@ -53,21 +54,26 @@ SELECT CAST(JSON '{"a": 1}' AS array(integer)); --> fails INVALID_VALUE: cannot 
 -- A cast of json_parse to an array, a map or a row reads the text itself, unless that is a constant.
 SELECT CAST(json_parse(x) AS row(a decimal(38, 18))).a, try(CAST(json_parse(x) AS map(varchar, decimal(38, 18)))), TRY_CAST(json_parse(x) AS row(a decimal(38, 18))).a, json_parse(x)
 FROM (VALUES '{"a": 1.123456789012345678}', '{"a": 19.90}', 'null', NULL) t(x);
---> decimal(38, 18), map(varchar, decimal(38, 18)), decimal(38, 18), json | [["1.123456789012345678", {"a": "1.123456789012345678"}, "1.123456789012345700", "{\"a\":1.1234567890123457}"], ["19.900000000000000000", {"a": "19.900000000000000000"}, "19.900000000000000000", "{\"a\":19.9}"], [null, null, null, "null"], [null, null, null, null]]
+--> decimal(38, 18), map(varchar, decimal(38, 18)), decimal(38, 18), json | [["1.123456789012345678", {"a": "1.123456789012345678"}, "1.123456789012345678", "{\"a\":1.123456789012345678}"], ["19.900000000000000000", {"a": "19.900000000000000000"}, "19.900000000000000000", "{\"a\":19.9}"], [null, null, null, "null"], [null, null, null, null]]
+-- Trino: decimal(38, 18), map(varchar, decimal(38, 18)), decimal(38, 18), json | [["1.123456789012345678", {"a": "1.123456789012345678"}, "1.123456789012345700", "{\"a\":1.1234567890123457}"], ["19.900000000000000000", {"a": "19.900000000000000000"}, "19.900000000000000000", "{\"a\":19.9}"], [null, null, null, "null"], [null, null, null, null]]
 SELECT CAST(json_parse('[1.123456789012345678' || ']') AS array(decimal(38, 18))), try(CAST(json_parse('[1.123456789012345678]') AS array(decimal(38, 18)))), transform(ARRAY['[1.123456789012345678]'], x -> CAST(json_parse(x) AS array(decimal(38, 18))));
---> array(decimal(38, 18)), array(decimal(38, 18)), array(array(decimal(38, 18))) | [[["1.123456789012345700"], ["1.123456789012345700"], [["1.123456789012345678"]]]]
+--> array(decimal(38, 18)), array(decimal(38, 18)), array(array(decimal(38, 18))) | [[["1.123456789012345678"], ["1.123456789012345678"], [["1.123456789012345678"]]]]
+-- Trino: array(decimal(38, 18)), array(decimal(38, 18)), array(array(decimal(38, 18))) | [[["1.123456789012345700"], ["1.123456789012345700"], [["1.123456789012345678"]]]]
 WITH parsed AS (SELECT json_parse(x) j FROM UNNEST(ARRAY['[1.123456789012345678]']) t(x)) SELECT CAST(j AS array(decimal(38, 18))) FROM parsed;
 --> array(decimal(38, 18)) | [[["1.123456789012345678"]]]
 WITH parsed AS (SELECT json_parse(x) j FROM UNNEST(ARRAY['[1.123456789012345678]']) t(x)) SELECT CAST(j AS array(decimal(38, 18))), j FROM parsed;
---> array(decimal(38, 18)), json | [[["1.123456789012345700"], "[1.1234567890123457]"]]
+--> array(decimal(38, 18)), json | [[["1.123456789012345678"], "[1.123456789012345678]"]]
+-- Trino: array(decimal(38, 18)), json | [[["1.123456789012345700"], "[1.1234567890123457]"]]
 SELECT CAST(json_parse(x) AS array(decimal(38, 18))) FROM UNNEST(ARRAY['[1.123456789012345678]']) t(x) GROUP BY json_parse(x);
---> array(decimal(38, 18)) | [[["1.123456789012345700"]]]
+--> array(decimal(38, 18)) | [[["1.123456789012345678"]]]
+-- Trino: array(decimal(38, 18)) | [[["1.123456789012345700"]]]
 SELECT x FROM (VALUES '[1.123456789012345678]', '[1.1234567890123457]') t(x) WHERE CAST(json_parse(x) AS array(decimal(38, 18)))[1] = 1.123456789012345678;
 --> varchar(22) | [["[1.123456789012345678]"]]
 SELECT sum(d) FROM (VALUES '[1.123456789012345678]', '[2]') t(x), UNNEST(CAST(json_parse(x) AS array(decimal(38, 18)))) u(d);
 --> decimal(38, 18) | [["3.123456789012345678"]]
 SELECT CAST(json_parse(x) AS decimal(38, 18)) FROM (VALUES '1.123456789012345678', '2') t(x);
---> decimal(38, 18) | [["1.123456789012345700"], ["2.000000000000000000"]]
+--> decimal(38, 18) | [["1.123456789012345678"], ["2.000000000000000000"]]
+-- Trino: decimal(38, 18) | [["1.123456789012345700"], ["2.000000000000000000"]]
 SELECT x, try(map_keys(CAST(json_parse(x) AS map(varchar, integer)))), try(CAST(json_parse(x) AS row(a integer))) FROM (VALUES '{"b":1,"a":2}', '{"a":1,"a":2}', '{"b":1,"b":2}') t(x);
 --> varchar(13), array(varchar), row(a integer) | [["{\"b\":1,\"a\":2}", ["b", "a"], [2]], ["{\"a\":1,\"a\":2}", null, null], ["{\"b\":1,\"b\":2}", null, [null]]]
 SELECT x, try(CAST(json_parse(x) AS array(json))) FROM (VALUES '[{"b":1.10,"a":2,"b":3}, "😀", 1e999, -0]', '[1] x', '[1] 2', '', ' [ ] ') t(x);
@@ -80,7 +86,8 @@ FROM (VALUES '[1e999]', '[-0]', '[-0.0]', '[1e-999]', '[9007199254740993.0]', '[
 
 -- Of two shortest texts that are as near to a float, the even one is written.
 SELECT json_format(CAST(x AS json)), format('%s %.2f', x, x), map(ARRAY[least(x, 0)], ARRAY[1]), CAST(map(ARRAY[x], ARRAY[1]) AS json), json_parse('92787551256773.625') FROM (VALUES DOUBLE '92787551256773.625', DOUBLE '-1048576.00048828125') t(x);
---> varchar, varchar, map(double, integer), json, json | [["9.278755125677362E13", "9.278755125677362E13 92787551256773.62", {"0.0": 1}, "{\"9.278755125677362E13\":1}", "9.278755125677362E13"], ["-1048576.0004882812", "-1048576.0004882812 -1048576.00", {"-1048576.0004882812": 1}, "{\"-1048576.0004882812\":1}", "9.278755125677362E13"]]
+--> varchar, varchar, map(double, integer), json, json | [["9.278755125677362E13", "9.278755125677362E13 92787551256773.62", {"0.0": 1}, "{\"9.278755125677362E13\":1}", "92787551256773.625"], ["-1048576.0004882812", "-1048576.0004882812 -1048576.00", {"-1048576.0004882812": 1}, "{\"-1048576.0004882812\":1}", "92787551256773.625"]]
+-- Trino: varchar, varchar, map(double, integer), json, json | [["9.278755125677362E13", "9.278755125677362E13 92787551256773.62", {"0.0": 1}, "{\"9.278755125677362E13\":1}", "9.278755125677362E13"], ["-1048576.0004882812", "-1048576.0004882812 -1048576.00", {"-1048576.0004882812": 1}, "{\"-1048576.0004882812\":1}", "9.278755125677362E13"]]
 SELECT json_format(CAST(x AS json)), format('%s %.1f', x, x) FROM (VALUES REAL '2097152.25', REAL '0.001', REAL '-0', REAL '100', REAL '1e7', REAL '0.0123') t(x);
 --> varchar, varchar | [["2097152.2", "2097152.2 2097152.3"], ["0.001", "0.001 0.0"], ["-0.0", "-0.0 -0.0"], ["100.0", "100.0 100.0"], ["1.0E7", "1.0E7 10000000.0"], ["0.0123", "0.0123 0.0"]]
 

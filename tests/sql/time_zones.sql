@@ -38,9 +38,10 @@ SELECT CAST(TIMESTAMP '2024-03-10 02:30' AS timestamp(0) with time zone), with_t
 --> timestamp(0) with time zone, timestamp(0) with time zone, timestamp(3) | [["2024-03-10 03:30:00 America/Los_Angeles", "2024-03-31 03:30:00 Europe/Paris", "2024-03-31 03:30:00.000"]]
 SELECT parse_datetime('2024-03-10 02:30', 'yyyy-MM-dd HH:mm');
 --> fails INVALID_VALUE: is no date or time of the format 'yyyy-MM-dd HH:mm'
--- A repeated time is the first in a literal. In a cast it is the first to the west of Greenwich, and the second to the east.
+-- A repeated time is the first.
 SELECT to_iso8601(TIMESTAMP '2024-10-27 02:30 Europe/Paris'), to_iso8601(with_timezone(TIMESTAMP '2024-10-27 02:30', 'Europe/Paris')), to_iso8601(with_timezone(TIMESTAMP '2024-11-03 01:30', 'America/New_York'));
---> varchar(28), varchar(28), varchar(28) | [["2024-10-27T02:30:00+02:00", "2024-10-27T02:30:00+01:00", "2024-11-03T01:30:00-04:00"]]
+--> varchar(28), varchar(28), varchar(28) | [["2024-10-27T02:30:00+02:00", "2024-10-27T02:30:00+02:00", "2024-11-03T01:30:00-04:00"]]
+-- Trino: varchar(28), varchar(28), varchar(28) | [["2024-10-27T02:30:00+02:00", "2024-10-27T02:30:00+01:00", "2024-11-03T01:30:00-04:00"]]
 SELECT count_if(CAST(t AT TIME ZONE 'America/New_York' AS timestamp) < TIMESTAMP '2024-11-03 01:30') FROM (VALUES TIMESTAMP '2024-11-03 05:15 UTC', TIMESTAMP '2024-11-03 05:45 UTC', TIMESTAMP '2024-11-03 06:15 UTC', TIMESTAMP '2024-11-03 06:45 UTC') v(t);
 --> bigint | [[2]]
 -- An interval of a day is 24 hours. The unit 'day' follows the clocks.

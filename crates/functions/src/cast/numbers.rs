@@ -44,21 +44,28 @@ pub fn rescale(digits: i128, from_scale: u8, to_scale: u8) -> Option<i128> {
     }
 }
 
-/// Trino divides a decimal of up to 18 digits, and gives the nearest double for a longer one.
-macro_rules! decimal_to_float {
-    ($name:ident, $float:ty, $exact_powers:literal) => {
-        pub fn $name(digits: i128, precision: u8, scale: u8) -> $float {
-            let is_exact = digits.unsigned_abs() <= 1 << <$float>::MANTISSA_DIGITS && scale <= $exact_powers;
-            match precision <= 18 || is_exact {
-                true => digits as i64 as $float / ten_to(scale) as $float,
-                false => decimal_text(digits, scale).parse().unwrap_or(<$float>::NAN),
-            }
+/// The nearest double.
+#[inline]
+pub fn decimal_to_double(digits: i128, scale: u8) -> f64 {
+    /// The greatest exponent whose power of ten a double holds.
+    const EXACT_SCALE: u8 = 22;
+    match i64::try_from(digits) {
+        // Only one step rounds: the conversion of a whole number, or the division of two that are exact.
+        Ok(digits) if scale == 0 => digits as f64,
+        Ok(digits) if digits.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS && scale <= EXACT_SCALE => {
+            digits as f64 / ten_to(scale) as f64
         }
-    };
+        _ => decimal_text(digits, scale).parse().unwrap_or(f64::NAN),
+    }
 }
 
-decimal_to_float!(decimal_to_double, f64, 22);
-decimal_to_float!(decimal_to_real, f32, 10);
+/// The nearest real. That is the one nearest to the nearest double, unless the double lies halfway between two reals.
+#[inline]
+pub fn decimal_to_real(digits: i128, scale: u8) -> f32 {
+    let double = decimal_to_double(digits, scale);
+    let is_halfway = double.to_bits().trailing_zeros() == f64::MANTISSA_DIGITS - f32::MANTISSA_DIGITS - 1;
+    if is_halfway { decimal_text(digits, scale).parse().unwrap_or(f32::NAN) } else { double as f32 }
+}
 
 /// A float stands for the shortest decimal that reads back as it, so 0.285 rounds up although its double lies below.
 pub fn float_to_decimal<F: Float>(value: F, scale: u8) -> Option<i128> {
@@ -91,5 +98,21 @@ fn a_float_becomes_the_decimal_that_its_text_does() {
             let value = value as f32;
             assert_eq!(float_to_decimal(value, scale), parse_decimal(&shortest_text(value), scale), "{value} {scale}");
         }
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_decimal_becomes_the_float_that_its_text_does() {
+    use rand::prelude::*;
+    let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    // The first lies just above the middle of two reals, and its double exactly there.
+    let edges = [(16_777_217_000_000_001, 9), (1, 38), (0, 5), (i64::MIN.into(), 0)];
+    let drawn =
+        (0..50_000).map(|_| (random.random::<i128>() >> random.random_range(2..128), random.random_range(0..39)));
+    for (digits, scale) in drawn.chain(edges) {
+        let text = decimal_text(digits, scale);
+        assert_eq!(Ok(decimal_to_double(digits, scale)), text.parse(), "{text}");
+        assert_eq!(Ok(decimal_to_real(digits, scale)), text.parse(), "{text}");
     }
 }

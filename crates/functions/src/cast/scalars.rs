@@ -46,13 +46,12 @@ pub fn try_cast(values: &ArrayRef, from: &Type, to: &Type) -> Result<ArrayRef> {
     let rows = Rows { values, from, to };
     match *from {
         Type::Boolean if to.is_text() => rows.as_whole_text(|value: bool| value.to_string()),
-        Type::Boolean => rows.of_exact(|value: bool| value.into(), 1, 0),
-        Type::Tinyint => rows.of_exact(|value: i8| value.into(), 3, 0),
-        Type::Smallint => rows.of_exact(|value: i16| value.into(), 5, 0),
-        Type::Integer => rows.of_exact(|value: i32| value.into(), 10, 0),
-        // Whatever its digits, it becomes a float in one step, as a short decimal does.
-        Type::Bigint => rows.of_exact(|value: i64| value.into(), 18, 0),
-        Type::Decimal { precision, scale } => rows.of_exact(|digits: i128| digits, precision, scale),
+        Type::Boolean => rows.of_exact(|value: bool| value.into(), 0),
+        Type::Tinyint => rows.of_exact(|value: i8| value.into(), 0),
+        Type::Smallint => rows.of_exact(|value: i16| value.into(), 0),
+        Type::Integer => rows.of_exact(|value: i32| value.into(), 0),
+        Type::Bigint => rows.of_exact(|value: i64| value.into(), 0),
+        Type::Decimal { scale, .. } => rows.of_exact(|digits: i128| digits, scale),
         Type::Real => rows.of_float(real_text),
         Type::Double => rows.of_float(double_text),
         Type::Varbinary => {
@@ -98,11 +97,11 @@ impl<'a> Rows<'a> {
         }
     }
 
-    fn of_exact<A: Input<'a>>(self, digits: impl Fn(A) -> i128, precision: u8, scale: u8) -> Result<ArrayRef> {
+    fn of_exact<A: Input<'a>>(self, digits: impl Fn(A) -> i128, scale: u8) -> Result<ArrayRef> {
         match *self.to {
             Type::Boolean => self.map(|value| Some(digits(value) != 0)),
-            Type::Real => self.map(|value| Some(decimal_to_real(digits(value), precision, scale))),
-            Type::Double => self.map(|value| Some(decimal_to_double(digits(value), precision, scale))),
+            Type::Real => self.map(|value| Some(decimal_to_real(digits(value), scale))),
+            Type::Double => self.map(|value| Some(decimal_to_double(digits(value), scale))),
             Type::Varchar(_) | Type::Char(_) => self.as_whole_text(|value| decimal_text(digits(value), scale)),
             Type::Decimal { scale: to_scale, .. } => self.as_exact(|value| rescale(digits(value), scale, to_scale)),
             _ => self.as_exact(|value| rescale(digits(value), scale, 0)),

@@ -102,8 +102,6 @@ fn add(call: &Invocation) -> Result<ArrayRef> {
 fn difference(call: &Invocation) -> Result<ArrayRef> {
     let unit = units(call, call.arg_type(1))?;
     let is_time = matches!(call.arg_type(1), Type::Time(_) | Type::TimeTz(_));
-    // With more than milliseconds, Trino counts on UTC's clocks and not on those of the first value's zone.
-    let in_utc = [1, 2].iter().any(|n| matches!(call.arg_type(*n), Type::TimestampTz { precision: 4.., .. }));
     call.map3(|name: &str, from: Moment, to: Moment| {
         let in_utc_clocks = |at: Moment| Moment::utc(at.millis).with_nanos(at.nanos);
         let unit = unit(name)?;
@@ -111,7 +109,7 @@ fn difference(call: &Invocation) -> Result<ArrayRef> {
             Length::Millis(length) if is_time => {
                 (in_utc_clocks(to).nanos_of_day() - in_utc_clocks(from).nanos_of_day()) / (length * NANOS_PER_MILLI)
             }
-            _ => unit.between(if in_utc { in_utc_clocks(from) } else { from }, to.millis),
+            _ => unit.between(from, to.millis),
         })
     })
 }

@@ -114,9 +114,7 @@ fn convert(moment: Moment, from: &Type, to: &Type, context: &Context) -> Moment 
         Moment::utc(midnight + moment.local().rem_euclid(DAY)).with_nanos(moment.nanos)
     };
     match (from, to) {
-        // Trino takes the offset at midnight in UTC, which is an hour out on some days when the clocks change.
-        (Type::Date, Type::TimestampTz { .. }) => at_offset(moment, zone),
-        (Type::Timestamp(_), Type::TimestampTz { precision, .. }) => {
+        (Type::Date | Type::Timestamp(_), Type::TimestampTz { precision, .. }) => {
             let local = moment.round(*precision);
             Moment { millis: zone.instant(local.millis), nanos: local.nanos, zone }
         }

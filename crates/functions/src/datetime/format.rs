@@ -203,8 +203,8 @@ fn to_iso8601(call: &Invocation) -> Result<ArrayRef> {
 }
 
 fn human_readable_seconds(out: &mut String, seconds: f64) -> Result<()> {
-    if !seconds.is_finite() {
-        return Err(invalid_value("human_readable_seconds takes only a finite number"));
+    if seconds.is_nan() || seconds.abs() >= i64::MAX as f64 {
+        return Err(invalid_value("human_readable_seconds takes only a number within the range of bigint"));
     }
     let mut left = seconds.abs().round() as i64;
     for (name, length) in [("week", 604_800), ("day", 86_400), ("hour", 3600), ("minute", 60), ("second", 1)] {

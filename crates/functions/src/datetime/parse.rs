@@ -26,7 +26,7 @@ impl Written {
     /// The instant, in the zone written or else in `session`. A time that the clocks skip moves forward.
     pub fn instant(self, session: Zone) -> Moment {
         let zone = self.zone.unwrap_or(session);
-        Moment { millis: zone.first_instant_or_later(self.local.millis), nanos: self.local.nanos, zone }
+        Moment { millis: zone.instant(self.local.millis), nanos: self.local.nanos, zone }
     }
 }
 

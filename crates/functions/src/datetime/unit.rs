@@ -82,25 +82,25 @@ impl Unit {
         }
     }
 
-    #[inline(always)]
-    fn on_clocks(self, moment: Moment, change: impl FnOnce(i64) -> Option<i64>) -> Option<Moment> {
-        let offset = moment.offset();
-        let local = change(moment.millis + offset).filter(|local| Moment::RANGE.contains(local))?;
-        let millis = if self.follows_clocks() { moment.zone.instant_preferring(local, offset) } else { local - offset };
-        Some(Moment { millis, ..moment })
-    }
-
+    /// A day starts when its midnight first occurs. An hour that the clocks repeat is two hours, each with its own start.
     #[inline(always)]
     pub(super) fn truncate(self, moment: Moment) -> Option<Moment> {
-        self.on_clocks(Moment { nanos: 0, ..moment }, |local| Some(self.floor(local)))
+        let (zone, offset) = (moment.zone, moment.offset());
+        let local = Some(self.floor(moment.millis + offset)).filter(|local| Moment::RANGE.contains(local))?;
+        let millis = if self.follows_clocks() { zone.instant(local) } else { zone.instant_preferring(local, offset) };
+        Some(Moment { millis, nanos: 0, zone })
     }
 
     #[inline(always)]
     pub(super) fn add(self, moment: Moment, count: i64) -> Option<Moment> {
-        self.on_clocks(moment, |local| match self.length() {
-            Length::Millis(length) => local.checked_add(count.checked_mul(length)?),
-            Length::Months(length) => calendar::add_months(local, count.checked_mul(length)?),
-        })
+        let offset = moment.offset();
+        let local = match self.length() {
+            Length::Millis(length) => (moment.millis + offset).checked_add(count.checked_mul(length)?),
+            Length::Months(length) => calendar::add_months(moment.millis + offset, count.checked_mul(length)?),
+        };
+        let local = local.filter(|local| Moment::RANGE.contains(local))?;
+        let millis = if self.follows_clocks() { moment.zone.instant_preferring(local, offset) } else { local - offset };
+        Some(Moment { millis, ..moment })
     }
 
     /// The whole units between two instants, on the clocks of the first one's zone.

@@ -8,6 +8,7 @@ use super::calendar::MINUTE;
 use super::cast::present_offset;
 use super::column::out_of_range;
 use super::moment::Moment;
+use crate::cast::numbers::{decimal_to_double, float_to_decimal};
 use crate::error::{invalid_value, quoted};
 use crate::failure::rules::{never, on_overflow};
 use crate::types::offset_text;
@@ -75,14 +76,19 @@ fn register_unix_time(registry: &mut Registry) {
         });
 }
 
+/// The nearest double.
 pub fn unix_time(at: Moment) -> f64 {
-    at.millis as f64 / 1e3 + f64::from(at.nanos) * 1e3 / 1e12
+    match at.nanos % 1000 {
+        0 => decimal_to_double(i128::from(at.millis) * 1000 + i128::from(at.nanos / 1000), 6),
+        _ => decimal_to_double(at.total_nanos(), 9),
+    }
 }
 
+/// It rounds to milliseconds as a cast to a decimal does. NaN counts as 0, as in Trino.
 fn after_1970(call: &Invocation, seconds: f64, zone: Zone) -> Result<Moment> {
-    let exact = seconds * 1000.;
-    let millis = if exact - exact.floor() >= 0.5 { exact.ceil() } else { exact.floor() };
-    Moment { millis: millis as i64, nanos: 0, zone }.within_zoned_range().ok_or_else(|| out_of_range(call.returns()))
+    let millis = if seconds.is_nan() { Some(0) } else { float_to_decimal(seconds, 3) };
+    let moment = millis.and_then(|millis| Some(Moment { millis: millis.try_into().ok()?, nanos: 0, zone }));
+    moment.and_then(Moment::within_zoned_range).ok_or_else(|| out_of_range(call.returns()))
 }
 
 fn of_nanos(call: &Invocation, nanos: i128) -> Result<Moment> {

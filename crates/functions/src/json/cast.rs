@@ -32,7 +32,7 @@ pub(super) const CAST_TEXT: Kernel = Kernel::of_characters("$cast_json_text", |c
 /// CAST(json_parse(text) AS row(amount decimal(38, 18)))   =>   $cast_json_text(text)
 /// ```
 ///
-/// Trino does the same, and it shows in the answer: `json_parse` would round fractions to doubles, sort members and keep
+/// Trino does the same, and it shows in the answer: `json_parse` would respell fractions as doubles, sort members and keep
 /// only the last of two with one name. It leaves `TRY_CAST` alone, and parses a constant before it looks at the cast.
 pub fn cast_from_text<'a>(value: &'a Expr, to: &Type) -> Option<(Kernel, &'a Expr)> {
     match value {

@@ -5,6 +5,8 @@ use std::cmp::Ordering;
 use arrow::datatypes::i256;
 
 use super::writer;
+use crate::cast::floats::shortest_text;
+use crate::cast::numbers::decimal_to_double;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Number {
@@ -33,6 +35,15 @@ enum Pair {
 
 const MAX_DIGITS: u8 = 38;
 
+/// Whether `double`, the nearest to the number in `text`, would be written with other digits than that has.
+pub fn loses_digits(text: &str, double: f64) -> bool {
+    let digits = |text: &str| {
+        let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
+        mantissa.replace(['-', '.'], "").trim_matches('0').to_owned()
+    };
+    text.len() > f64::DIGITS as usize && double.is_finite() && digits(text) != digits(&shortest_text(double))
+}
+
 impl Number {
     /// In the narrower of the two integer types that holds it.
     pub fn integer(value: i64) -> Self {
@@ -59,7 +70,7 @@ impl Number {
         match self {
             Self::Integer(value) => value.into(),
             Self::Bigint(value) => value as f64,
-            Self::Decimal { unscaled, scale } => unscaled as f64 / 10f64.powi(scale.into()),
+            Self::Decimal { unscaled, scale } => decimal_to_double(unscaled, scale),
             Self::Real(value) => value.into(),
             Self::Double(value) => value,
         }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use indexmap::IndexMap;
 
-use super::number::Number;
+use super::number::{Number, loses_digits};
 use super::reader::{Malformed, Read, Reader, Token};
 use super::text::Text;
 use super::writer::{self, Astral, MAX_DEPTH};
@@ -16,7 +16,7 @@ pub enum Value<'a> {
     Null,
     Boolean(bool),
     Number(Number),
-    /// An integer beyond 64 bits. It can be copied, but not computed with.
+    /// An integer beyond 64 bits, or in a `json` value a fraction with more digits than a double has. It can be copied, but not computed with.
     Huge(&'a str),
     Text(Text<'a>),
     Array(Rc<Vec<Value<'a>>>),
@@ -28,6 +28,7 @@ pub type Members<'a> = IndexMap<Text<'a>, Value<'a>>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum MemberOrder {
     AsWritten,
+    /// As in a value of type `json`, which is read only to be written again.
     ByName,
 }
 
@@ -44,7 +45,10 @@ impl<'a> Value<'a> {
             Token::Null => Self::Null,
             Token::Boolean(value) => Self::Boolean(value),
             Token::Integer(text) => text.parse().map_or(Self::Huge(text), |value| Self::Number(Number::integer(value))),
-            Token::Float(text) => Self::Number(Number::Double(text.parse().map_err(|_| Malformed)?)),
+            Token::Float(text) => match text.parse().map_err(|_| Malformed)? {
+                double if order == MemberOrder::ByName && loses_digits(text, double) => Self::Huge(text),
+                double => Self::Number(Number::Double(double)),
+            },
             Token::Text(text) => Self::Text(text.decode()),
             Token::Array | Token::Object if depth >= MAX_DEPTH => return Err(Malformed),
             Token::Array => {

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 
+use super::number::loses_digits;
 use super::reader::{Malformed, Read, Reader, Token};
 use super::text::Text;
 use crate::cast::floats::{Float, java_float};
@@ -91,7 +92,10 @@ pub fn copy<'a>(out: &mut String, reader: &mut Reader<'a>, token: Token<'a>, dep
         Token::Null => out.push_str("null"),
         Token::Boolean(value) => put(out, value),
         Token::Integer(text) => out.push_str(if text == "-0" { "0" } else { text }),
-        Token::Float(text) => float(out, text.parse::<f64>().map_err(|_| Malformed)?),
+        Token::Float(text) => match text.parse().map_err(|_| Malformed)? {
+            double if loses_digits(text, double) => out.push_str(text),
+            double => float(out, double),
+        },
         Token::Text(value) => text(out, &value.decode(), Astral::Escaped),
         Token::Array | Token::Object if depth >= MAX_DEPTH => return Err(Malformed),
         Token::Array => {

@@ -4,6 +4,7 @@ use arrow::datatypes::i256;
 use datafusion::common::Result;
 
 use super::require;
+use crate::cast::floats::java_float;
 use crate::cast::numbers::within;
 use crate::cast::text::{parse_decimal, with_ascii_digits};
 use crate::error::{invalid_value, overflow, quoted};
@@ -19,8 +20,8 @@ pub fn register(registry: &mut Registry) {
         .kernel("bigint, bigint -> varchar(64)", |call| call.map2(to_base));
     registry
         .scalar("format_number", "The number in about three digits and a unit: K, M, B, T or Q.")
-        .kernel("bigint -> varchar", |call| call.map1(|value| Ok(abbreviated(value))))
-        .kernel("double -> varchar", |call| call.map1(|value: f64| Ok(abbreviated(value as i64))));
+        .kernel("bigint -> varchar", |call| call.map1(|value: i64| Ok(abbreviated(value as f64))))
+        .kernel("double -> varchar", |call| call.map1(|value: f64| Ok(abbreviated(value))));
     registry
         .scalar("parse_data_size", "The bytes in a size such as '2.5MB', whose units go by 1,024.")
         .alias("parse_presto_data_size")
@@ -49,18 +50,21 @@ fn to_base(value: i64, base: i64) -> Result<String> {
     Ok(digits.chain((value < 0).then_some('-')).collect::<Vec<_>>().iter().rev().collect())
 }
 
-fn abbreviated(value: i64) -> String {
-    let (mut value, mut unit) = (value as f64, "");
+fn abbreviated(value: f64) -> String {
+    if !value.is_finite() {
+        return java_float(value);
+    }
+    // The sum turns -0 into 0.
+    let (mut value, mut unit) = (value.trunc() + 0., "");
     for next in ["K", "M", "B", "T", "Q"] {
         if value.abs() >= 1000. {
             (value, unit) = (value / 1000., next);
         }
     }
-    // By the value and not its magnitude, so that a negative one always has two places.
-    let places = [10., 100.].iter().filter(|bound| value < **bound).count();
+    let places = [10., 100.].iter().filter(|bound| value.abs() < **bound).count();
     // A double that is exactly a half is rounded away from zero, where Rust would round it to even.
     let away = if value < 0. { value.next_down() } else { value.next_up() };
-    let is_half = (value * 8.).fract() == 0.;
+    let is_half = value.fract() != 0. && (value * 8.).fract() == 0.;
     let text = format!("{:.places$}", if is_half { away } else { value });
     format!("{}{unit}", if places > 0 { text.trim_end_matches('0').trim_end_matches('.') } else { &text })
 }

@@ -174,6 +174,7 @@ fn round(value: f64, places: i32) -> f64 {
         _ if !value.is_finite() || scaled.is_infinite() => value,
         // Zero loses its sign, but a number that is rounded to zero does not.
         0. if factor > 0. => 0.,
+        _ if factor == 0. => 0_f64.copysign(value + 0.),
         _ => (scaled.round() / factor).copysign(value),
     }
 }

@@ -100,7 +100,7 @@ fn trim<const START: bool, const END: bool>(call: &Invocation) -> Result<ArrayRe
                 holdfast_interrupt::check();
                 unwanted.contains(symbol)
             };
-            Ok(bare(by(bare(text), START, END, is_unwanted)))
+            Ok(by(bare(text), START, END, is_unwanted))
         }),
     }
 }

@@ -184,22 +184,20 @@ impl Zone {
     }
 
     /// Like `first_instant`, but a time that the clocks skip moves forward by the length of the gap.
-    pub(crate) fn first_instant_or_later(self, local_ms: i64) -> i64 {
-        self.first_instant(local_ms).unwrap_or_else(|| local_ms - self.offset(local_ms.saturating_sub(DAY)))
+    #[inline]
+    pub(crate) fn instant(self, local_ms: i64) -> i64 {
+        let earlier = local_ms - self.offset(local_ms.saturating_sub(DAY));
+        if earlier + self.offset(earlier) == local_ms {
+            earlier
+        } else {
+            self.first_instant(local_ms).unwrap_or(earlier)
+        }
     }
 
     /// When the clocks show `local_ms`. Of two such instants it is the one with the `preferred` offset.
     #[inline]
     pub(crate) fn instant_preferring(self, local_ms: i64, preferred: i64) -> i64 {
         if self.offset(local_ms - preferred) == preferred { local_ms - preferred } else { self.instant(local_ms) }
-    }
-
-    /// When the clocks show `local_ms`, as a cast has it. Of two such instants, Trino's casts take the first west of
-    /// Greenwich and the second east of it, since they start from the offset at `local_ms` read as UTC.
-    #[inline]
-    pub(crate) fn instant(self, local_ms: i64) -> i64 {
-        let guess = self.offset(local_ms);
-        if self.offset(local_ms - guess) == guess { local_ms - guess } else { self.first_instant_or_later(local_ms) }
     }
 }
 

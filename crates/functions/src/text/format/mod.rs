@@ -1,4 +1,4 @@
-//! `format`, with the specifiers of Java's formatter, and the functions that write or read a size.
+//! `format`, with the specifiers of Java's formatter, and the function that reads a size.
 
 mod number;
 mod size;

@@ -1,4 +1,4 @@
-//! Large numbers with a unit: `1.23M`, and `2.3MB`.
+//! Sizes with a unit, such as `2.3MB`.
 
 use datafusion::common::Result;
 
@@ -6,26 +6,9 @@ use crate::Registry;
 use crate::error::{invalid_value, overflow, quoted};
 
 pub fn register(registry: &mut Registry) {
-    (registry.scalar("format_number", "Writes a number with a unit, such as 1.23M."))
-        .kernel("bigint -> varchar", |call| call.map1(|number| Ok(format_number(number))))
-        .kernel("double -> varchar", |call| call.map1(|number: f64| Ok(format_number(number as i64))));
     (registry.scalar("parse_data_size", "The bytes in a size such as '2.3MB', by powers of 1024."))
         .alias("parse_presto_data_size")
         .kernel("varchar -> decimal(38,0)", |call| call.map1(parse_data_size));
-}
-
-fn format_number(number: i64) -> String {
-    let (mut scaled, mut unit) = (number as f64, "");
-    for larger in ["K", "M", "B", "T", "Q"] {
-        if scaled.abs() >= 1000. {
-            (scaled, unit) = (scaled / 1000., larger);
-        }
-    }
-    let places = usize::from(scaled < 100.) + usize::from(scaled < 10.);
-    // Rust rounds an exact half to even, and here it goes away from zero.
-    let may_be_half = (scaled * 8.).fract() == 0.;
-    let text = format!("{:.places$}", if may_be_half { scaled * (1. + f64::EPSILON) } else { scaled });
-    format!("{}{unit}", if places > 0 { text.trim_end_matches('0').trim_end_matches('.') } else { &text })
 }
 
 fn parse_data_size(text: &str) -> Result<i128> {
