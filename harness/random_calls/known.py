@@ -4,6 +4,8 @@ docs/sql.md lists the defects that give another answer.
 """
 
 import re
+from collections.abc import Callable
+from typing import Any
 
 from ..trino.answers import Answer
 
@@ -20,6 +22,7 @@ FAILURES = {
     r'"width_bucket"\(.*CAST\(NULL AS double': "for a NULL bound, Trino takes whatever number its block holds",
     r"CAST\(true AS decimal\((\d+),\1\)\)": "Trino makes a 1 that the type cannot hold",
     r'"sum"\(c0\) OVER': "in a frame that moves, Trino's sum wraps around",
+    r"\"human_readable_seconds\"\(DOUBLE '.*e308'": "Trino spells the greatest bigint instead",
     r"NULL AS.* LIKE .* ESCAPE": "Trino does not look at the pattern of a NULL",
     r"ROW\(.*decimal\(38,\d+\)": "the common type overflows, but Trino's optimizer drops the cast beside a constant",
 }
@@ -36,6 +39,15 @@ DEFECTS = {
     r"((ARRAY\[|ROW\().*NULL|'NaN').* IN \(SELECT": "Trino's hash table finds a NaN or a NULL inside, but its = not",
     r'ARRAY\[.*NULL.*"(max|min)"\(c0, c1\)': "Trino's heap leaves the NULL of one array in the next",
 }
+# Trino has mended these since, as tests/sql/mended.sql shows. Each has a test of our value beside Trino's.
+MENDED: dict[str, Callable[[Any, Any], bool]] = {
+    r'"round"\(.*, CAST\(-\d{3,} AS': lambda ours, theirs: (ours, theirs) == (0, "NaN"),
+    r'"format_number"\(.*(-\d|e308|NaN|Infinity)': lambda ours, _: (
+        re.fullmatch(r"-(\d\d?\d?|\d\d\.\d|\d\.\d\d?)[KMBTQ]|-?\d{4,}Q|-?Infinity|NaN", ours) is not None
+    ),
+    r'"r?trim"\(CAST\(.*? AS char\(\d+\)\),': lambda ours, theirs: ours.rstrip(" ") == theirs,
+    r'"date_diff"\(.*timestamp\([4-9]\) with time zone': lambda ours, theirs: abs(ours - theirs) == 1,
+}
 # A date plus hours has another type here. Trino takes it only if the date is NULL.
 _NULL_PLUS_HOURS = re.compile(r"CAST\(NULL AS date\) [+-] INTERVAL")
 _REFUSALS = ("outside the years 1678 to 2261", "word_stem in the language")
@@ -51,6 +63,9 @@ def is_known(sql: str, ours: Answer, theirs: Answer) -> bool:
     if _NULL_PLUS_HOURS.search(sql):
         return ours.rows == theirs.rows
     if not ours.error and not theirs.error:
+        if is_mended := next((test for pattern, test in MENDED.items() if re.search(pattern, sql)), None):
+            values = [value for answer in (ours, theirs) for row in answer.rows for value in row]
+            return ours.types == theirs.types and len(values) == 2 and None not in values and is_mended(*values)
         return _SOLVED in sql and abs(ours.rows[0][0] - theirs.rows[0][0]) <= _SOLVER_ERROR
     patterns = EXTENSIONS if theirs.error else FAILURES
     return any(re.search(pattern, sql) for pattern in patterns)

@@ -3,8 +3,8 @@ Kind: promise. State: open.
 
 **Found by** an independent test of plain use.
 
-**Showed.** `WITH t AS MATERIALIZED (SELECT k, 10 / k r FROM u) SELECT r FROM t ORDER BY k DESC LIMIT 1` gives `DIVISION_BY_ZERO` if any `k` is 0. So does a `WITH` query with a window that is named twice,
-where Trino answers. The same item written in place, in a subquery or in a `WITH` query that is copied [no longer fails](sql-top-n-fails-for-a-dropped-row.md).
+**Showed.** `WITH t AS (SELECT 10 / k r, rank() OVER (ORDER BY k) n FROM u)`, named twice and each time with `WHERE n > 2`, gives `DIVISION_BY_ZERO` if the least `k` is 0.
+ The same item written in place, in a subquery or in a `WITH` query that is copied [no longer fails](sql-top-n-fails-for-a-dropped-row.md).
 
 **Cause.** Such a query is planned by itself, and its columns' types are fixed before its readers are planned. So it cannot hand them a failure as a value.
 

@@ -21,9 +21,10 @@ def test_any_correlation_guards_the_select_list(new_cluster, tables):
     strict=True, raises=AssertionError, reason="journal/bugs/sql-item-fails-for-a-row-that-is-dropped-later.md"
 )
 def test_a_shared_select_list_fails_for_no_row_that_its_readers_drop(new_cluster, tables):
-    sql = "WITH t AS {} (SELECT k, 10 / k r FROM (VALUES 0, 1, 2) u(k)) SELECT r FROM t ORDER BY k DESC LIMIT 1"
+    rows = "WITH t AS (SELECT k, 10 / k r, rank() OVER (ORDER BY k) n FROM (VALUES 0, 1, 2) u(k))"
+    reader = "SELECT r FROM t WHERE n > 2"
     with scene():
         client = new_cluster(tables).start(1, 1).client()
-        assert outcome(client, sql.format("")) == [(5,)]
+        assert outcome(client, f"{rows} {reader}") == [(5,)]
 
-    assert outcome(client, sql.format("MATERIALIZED")) == [(5,)]
+    assert outcome(client, f"{rows} {reader} UNION ALL {reader}") == [(5,), (5,)]

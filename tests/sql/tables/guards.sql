@@ -20,4 +20,5 @@ SELECT count(share) FROM (SELECT 100 / (k - 7) AS share FROM big WHERE k IS NOT 
 SELECT id, 100 / (k - 7) FROM big WHERE k IS NOT NULL ORDER BY k <> 7, id LIMIT 5; -- fails DIVISION_BY_ZERO
 SELECT id, 100 % (k - 7) FROM big WHERE k IS NOT NULL QUALIFY row_number() OVER (PARTITION BY b ORDER BY k = 7, id) <= 3;
 SELECT id, 100 % (k - 7) FROM big WHERE k IS NOT NULL QUALIFY row_number() OVER (ORDER BY k = 7, id) BETWEEN 5 AND 9;
-SELECT b, sum(share) FILTER (WHERE k <> 7), count(DISTINCT share) FILTER (WHERE k > 7) FROM (SELECT *, 100 % (k - 7) AS share FROM big) GROUP BY b;
+SELECT DISTINCT sum(share) FILTER (WHERE k <> 7) = sum(tried), count(DISTINCT share) FILTER (WHERE k <> 7) = count(DISTINCT tried)
+FROM (SELECT b, k, 100 % (k - 7) AS share, try(100 % (k - 7)) AS tried FROM big) GROUP BY b; -- gives True, True
