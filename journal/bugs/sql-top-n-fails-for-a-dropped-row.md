@@ -7,6 +7,6 @@ Kind: promise. State: fixed.
 
 **Cause.** An item is computed where it is written, and only conditions moved beneath it.
 
-**Fix.** The item [carries its failure as a value](../risky-conditions.md#items-of-a-select-list), which is raised only for a row that is kept. [One shape remains](sql-item-fails-for-a-row-that-is-dropped-later.md).
+**Fix.** The item [carries its failure as a value](../risky-conditions.md#items-of-a-select-list), which is raised only for a row that is kept. [Other shapes remain](sql-item-fails-for-a-row-that-is-dropped-later.md).
 
 **Test.** `tests/sql/guards.sql`, `tests/sql/tables/guards.sql`

@@ -20,11 +20,18 @@ def test_any_correlation_guards_the_select_list(new_cluster, tables):
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/sql-item-fails-for-a-row-that-is-dropped-later.md"
 )
-def test_a_shared_select_list_fails_for_no_row_that_its_readers_drop(new_cluster, tables):
-    rows = "WITH t AS (SELECT k, 10 / k r, rank() OVER (ORDER BY k) n FROM (VALUES 0, 1, 2) u(k))"
-    reader = "SELECT r FROM t WHERE n > 2"
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT r FROM {0} JOIN (VALUES 0, 2) v(k) USING (k) ORDER BY k DESC LIMIT 1",
+        "SELECT r FROM ({0} UNION ALL {0}) ORDER BY k DESC LIMIT 1",
+        "WITH t AS ({0} LIMIT 5) SELECT r FROM t WHERE k = (SELECT max(k) FROM t)",
+    ],
+)
+def test_an_item_fails_for_no_row_that_is_dropped_beyond_a_join_a_union_or_a_shared_query(sql, new_cluster, tables):
+    rows = "(SELECT k, {} r FROM (VALUES 0, 1, 2) u(k))"
     with scene():
         client = new_cluster(tables).start(1, 1).client()
-        assert outcome(client, f"{rows} {reader}") == [(5,)]
+        assert outcome(client, sql.format(rows.format("try(10 / k)"))) == [(5,)]
 
-    assert outcome(client, f"{rows} {reader} UNION ALL {reader}") == [(5,), (5,)]
+    assert outcome(client, sql.format(rows.format("10 / k"))) == [(5,)]
