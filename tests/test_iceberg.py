@@ -207,6 +207,20 @@ def test_a_partition_that_wrapped_round_is_not_ruled_out_with_its_manifest(lake)
     assert lake.ids(table, "id < 0") == [-(2**31)]
 
 
+@pytest.mark.parametrize("sign", [1, -1])
+def test_an_hour_that_wrapped_round_rules_no_row_out(lake, sign):
+    table = lake.create(pa.schema({"id": pa.int64(), "at": pa.timestamp("us")}))
+    with table.update_spec() as spec:
+        spec.add_field("at", transforms.HourTransform(), "part")
+    # Iceberg's libraries count hours in 32 bits.
+    hour, micros = sign * 2_500_000_000, 3_600_000_000
+    parts = [([hour - sign * 2**32], [{"id": 1, "at": hour * micros}]), ([5], [{"id": 2, "at": 5 * micros}])]
+    with mock.patch("pyiceberg.utils.datetime.to_human_hour", str):
+        append_files(table, parts, "none")
+    beyond = "> TIMESTAMP '2000-01-01'" if sign > 0 else "< TIMESTAMP '1900-01-01'"
+    assert lake.ids(table, f"at {beyond}") == [1]
+
+
 @pytest.mark.parametrize("partitioned", [False, True])
 def test_bounds_of_uuids_in_signed_order_rule_nothing_out(lake, partitioned):
     low, high = b"\x01" * 16, b"\xf0" * 16

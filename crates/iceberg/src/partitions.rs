@@ -51,7 +51,8 @@ pub fn range_of_manifest(
         let [least, greatest] = [&summary.lower_bound, &summary.upper_bound]
             .map(|bytes| types::bound(bytes.as_ref()?, stored.as_primitive_type()?));
         let undo = |value| sources(field.transform, value, column.field.data_type());
-        let (start_of_last, max) = greatest.as_ref().map(undo).unwrap_or_default();
+        let is_sound = [&least, &greatest].into_iter().flatten().all(|value| !may_be_garbled(field.transform, value));
+        let (start_of_last, max) = greatest.as_ref().filter(|_| is_sound).map(undo).unwrap_or_default();
         let ends = least.as_ref().zip(greatest.as_ref());
         let least = ends.filter(|(least, greatest)| !may_wrap(field.transform, least, greatest));
         let min = start_of_last.and(least).and_then(|(least, _)| undo(least).0);
@@ -94,6 +95,7 @@ fn sources(
     use PrimitiveLiteral::{Int, Int128, Long, String};
     let scalar = |literal: Option<PrimitiveLiteral>| types::scalar(&literal?, data_type);
     match (transform, value) {
+        _ if may_be_garbled(transform, value) => (None, None),
         (Transform::Identity, _) => (types::scalar(value, data_type), types::scalar(value, data_type)),
         (Transform::Truncate(width), _) => {
             let last = match value {
@@ -113,6 +115,25 @@ fn sources(
         }
         _ => (None, None),
     }
+}
+
+/// Whether a writer's overflow may have put values from anywhere into this partition.
+///
+/// Iceberg's libraries count hours in 32 bits, which wrap round beyond the year 246,953, and Arrow's calendar counts years in
+/// 16. So only partitions within 10,000 years of 1970 are believed. Java's truncation overflows for widths above 2³⁰.
+fn may_be_garbled(transform: Transform, value: &PrimitiveLiteral) -> bool {
+    const MOST_YEARS: u32 = 10_000;
+    let units_in_year = match transform {
+        Transform::Year => 1,
+        Transform::Month => 12,
+        Transform::Day => 366,
+        Transform::Hour => 366 * 24,
+        Transform::Truncate(width) => {
+            return width > 1 << 30 && matches!(value, PrimitiveLiteral::Int(_) | PrimitiveLiteral::Long(_));
+        }
+        _ => return false,
+    };
+    matches!(value, PrimitiveLiteral::Int(unit) if unit.unsigned_abs() > MOST_YEARS * units_in_year)
 }
 
 /// Whether a partition from `least` to `greatest` may hold the least numbers of a type. Truncating those wraps round, to less
@@ -189,7 +210,11 @@ mod tests {
         for (transform, value, data_type, expected) in [
             (Transform::Month, Int(1), DataType::Date32, "1970-02-01 1970-02-28"),
             (Transform::Year, Int(-1), DataType::Date32, "1968-01-01 1969-12-31"),
-            (Transform::Hour, Int(1), micros, "3600000000 7199999999"),
+            (Transform::Hour, Int(1), micros.clone(), "3600000000 7199999999"),
+            (Transform::Hour, Int((i64::MAX / 3_600_000_000) as i32), micros, "? ?"),
+            (Transform::Year, Int(8029), DataType::Date32, "9999-01-01 9999-12-31"),
+            (Transform::Year, Int(-27_506), DataType::Date32, "? ?"),
+            (Transform::Truncate(2_000_000_000), Int(-2_000_000_000), DataType::Int32, "? ?"),
             (Transform::Truncate(10), Int(-10), DataType::Int64, "-10 -1"),
             (Transform::Truncate(10), Int(i32::MAX - 1), DataType::Int32, "? ?"),
             (Transform::Truncate(10), PrimitiveLiteral::Long(2_147_483_646), DataType::Int64, "? 2147483655"),
