@@ -18,7 +18,7 @@ Wrong clocks must fail nothing. The first rule, for files of another size, compa
 - **The query's age, sent with each task**, needs no wall clock. But a worker that is frozen with the task in its socket takes the query for younger than it is, and misses the overwrite.
 - **The store's own clock** (chosen). A bucket's answer has a `Date`. The coordinator takes it from its read of the manifest list, and sends each scan the difference from its own clock.
   That is zero if they agree, so equal scans stay equal. If its clock has jumped since that read, it sends none, and nothing is checked.
-- **A disk tells no time.** Its clock is taken for the node's, unless the manifest list lies in the future. A file whose own time does is [not checked](bugs/tables-file-with-a-future-time.md).
+- **A disk tells no time**, and a file's there is that of its inode's last change, [which nobody can set back](bugs/tables-overwrite-that-keeps-its-time.md). Its clock is taken for the node's, unless the manifest list lies in the future. A file whose own time does is [not checked](bugs/tables-file-with-a-future-time.md).
 
 A file of the right size must also be later than its manifest list. So a table that nobody has copied or touched is never refused, whatever the clocks say.
 
@@ -30,7 +30,7 @@ Another engine's late upload, or a restore of the bucket, fails the queries that
 
 ## What it does not see
 - An overwrite of the same size within a bucket's second of the acceptance, or two seconds if the clocks disagree. The query then reads what one that was sent so much later would.
-- On a disk, an overwrite that sets the file's time back, or that comes while the coordinator's clock is wrong or the worker's is behind.
+- On a disk, an overwrite that comes while the coordinator's clock is wrong or the worker's is behind.
 - An overwritten manifest or deletion vector, and a partial result that a later query has made of the new contents.
 
 On a disk whose clock is ahead of the coordinator's, a file that is newer than that difference, beneath a manifest list that is older, is still refused by a worker with the disk's clock, until the difference has passed.

@@ -406,7 +406,7 @@ def test_what_is_read(client, sql, expected):
         ("SELECT * FROM copied", "NOT_SUPPORTED", "a.parquet.bak"),
         ("SELECT * FROM mixed", "NOT_SUPPORTED", "b.csv"),
         ("SELECT * FROM acid", "NOT_SUPPORTED", "Hive ACID"),
-        ("SELECT * FROM strange", "CORRUPT_FILE", "b.dat"),
+        ("SELECT * FROM strange", "NOT_SUPPORTED", "b.dat is not a Parquet file but text"),
         ("SELECT * FROM stream_with_gap", "CORRUPT_FILE", "batch 1 is missing"),
         ("SELECT * FROM stream_with_loss", "CORRUPT_FILE", "part 5.parquet"),
         ("SELECT * FROM streams", "NOT_SUPPORTED", "Spark stream"),

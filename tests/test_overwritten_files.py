@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.table import Table
 
 from harness import wait_until
 from harness.known_issues import outcome
@@ -30,6 +31,47 @@ def path_of(file) -> Path:
 def parquet(*ids: int) -> bytes:
     pq.write_table(pa.table({"id": ids}), file := io.BytesIO(), compression="none")
     return file.getvalue()
+
+
+def table_in_bucket(s3, tmp_path: Path) -> tuple[str, Table]:
+    """A folder of tables, and its table `t`."""
+    url, (key, secret) = s3.new_url(), CREDENTIALS.values()
+    access = {
+        "s3.endpoint": s3.endpoint,
+        "s3.region": "us-east-1",
+        "s3.access-key-id": key,
+        "s3.secret-access-key": secret,
+    }
+    catalog = SqlCatalog("writer", uri=f"sqlite:///{tmp_path}/catalog.db", warehouse=url, **access)
+    catalog.create_namespace(NAMESPACE)
+    return url, catalog.create_table(f"{NAMESPACE}.t", SCHEMA, f"{url}/t")
+
+
+@pytest.mark.parametrize("has_footer", [False, True], ids=["new_worker", "worker_with_the_footer"])
+def test_an_overwrite_that_keeps_the_files_time_fails_only_earlier_queries(new_cluster, tmp_path, has_footer):
+    def overwrite() -> bool:
+        pq.write_table(pa.table({"id": [1, 5, 9], "other": [0] * 3}), file, compression="none")
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+        return file.stat().st_ctime > accepted
+
+    catalog, tables = folder_catalog(tmp_path)
+    table = catalog.create_table(f"{NAMESPACE}.t", SCHEMA.append(pa.field("other", pa.int64())))
+    file = Path(table.location().removeprefix("file://")) / "0.parquet"
+    pq.write_table(pa.table({"id": [1, 2, 9], "other": [0] * 3}), file, compression="none")
+    table.add_files([f"file://{file}"])
+    cluster, before = new_cluster(tables).start(1, 1), file.stat()
+    client, (worker,) = cluster.client(), cluster.workers
+    if has_footer:
+        assert outcome(client, "SELECT sum(other) FROM t") == [(0,)]
+    worker.freeze()
+    client.submit("SELECT sum(id) FROM t", id="q")
+    accepted = time.time()
+    wait_until(overwrite, "a later time")
+    assert file.stat().st_size == before.st_size
+    worker.thaw()
+
+    assert outcome(client, "SELECT sum(id) FROM t", id="q") == "SNAPSHOT_GONE"
+    assert outcome(client, "SELECT sum(id) FROM t") == [(15,)]
 
 
 def test_an_overwrite_of_the_same_size_fails_only_earlier_queries(new_cluster, tmp_path):
@@ -91,16 +133,8 @@ def test_a_buckets_clock_neither_hides_an_overwrite_nor_feigns_one(new_cluster, 
         with table.io.new_output(file).create(overwrite=True) as output:
             output.write(parquet(*ids))
 
-    url, (key, secret) = s3.new_url(), CREDENTIALS.values()
-    access = {
-        "s3.endpoint": s3.endpoint,
-        "s3.region": "us-east-1",
-        "s3.access-key-id": key,
-        "s3.secret-access-key": secret,
-    }
-    catalog = SqlCatalog("writer", uri=f"sqlite:///{tmp_path}/catalog.db", warehouse=url, **access)
-    catalog.create_namespace(NAMESPACE)
-    table, file = catalog.create_table(f"{NAMESPACE}.t", SCHEMA, f"{url}/t"), f"{url}/t/data/0.parquet"
+    url, table = table_in_bucket(s3, tmp_path)
+    file = f"{url}/t/data/0.parquet"
     put(1, 2, 9, after_seconds=0)
     table.add_files([file])
     # As in a copy of the table, the file is later than its manifest list.

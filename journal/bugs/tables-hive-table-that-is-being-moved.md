@@ -1,4 +1,4 @@
-# A partitioned or external Hive table in a bucket gives a part of its rows while another engine moves its folder
+# A Hive table in a bucket gives a part of its rows while another engine's move of its folder stalls, or if the table is external
 Kind: wrong. State: open.
 
 **Found by** an independent review of the known limits.
@@ -24,8 +24,13 @@ That is exactly what a reader sees of a partition that has been moved, whose rig
 A rule for a partition that has some files, but fewer than its count and none newer than it, fails too. With Spark 4.0, `INSERT OVERWRITE` of a partition of four files with one left `numFiles=4` and the old `totalSize`.
 `transient_lastDdlTime` then passed the file's time: at once with Hive's writer, and after `ANALYZE` with Spark's. So a sound partition looks just like one that has lost three files to a move.
 Nor does it help to look for the copies. A backup of the folder and then that overwrite of no rows leave the same objects as a move that is half done.
-The files of an external table change without a word to the metastore, so there any listing may be the right one.
+
+So no single listing can tell, but two can. If a managed partition has fewer files than its count, the first page of the table's folder is listed twice, 2 s apart, and the metastore is asked again (`catalog/hive/moves.rs`).
+A move goes in the order of the names, so it empties that page, whichever partition the query wants. Any file that has gone gives `SNAPSHOT_GONE`. Otherwise the count is remembered as stale, and costs no second wait.
+
+**What is left** takes a move that deletes nothing for those 2 s, as when it has crashed or copies a large batch; or partitions without counts; or an external table, whose files change without a word to the metastore.
+Each then has the very objects and metadata of a sound table, as shown above. Trino and Spark give the part in all cases.
 
 **Workaround.** Publish by `ALTER TABLE ... SET LOCATION` of a finished folder, or use Iceberg.
 
-**Test.** `tests/known_issues/test_rows.py::test_a_partitioned_table_that_is_half_way_through_a_move_gives_no_part_of_its_rows`
+**Test.** `tests/known_issues/test_rows.py::test_a_partitioned_table_that_is_half_way_through_a_move_gives_no_part_of_its_rows`. For what is fixed: `tests/catalogs/test_moved_tables.py`

@@ -4,22 +4,15 @@ import pytest
 
 from harness.known_issues import scene
 from harness.services.s3 import s3_env
-from tests.catalogs.test_false_answers import PARQUET, moto, once, parquet  # noqa: F401
+from tests.catalogs.test_false_answers import moto, once  # noqa: F401
+from tests.catalogs.test_moved_tables import create_partitioned
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-hive-table-that-is-being-moved.md")
 def test_a_partitioned_table_that_is_half_way_through_a_move_gives_no_part_of_its_rows(moto, new_cluster):  # noqa: F811
     with scene():
         endpoint, _, s3, glue = moto
-        table = {"Name": "t", "TableType": "MANAGED_TABLE", "PartitionKeys": [{"Name": "p", "Type": "int"}]}
-        glue.create_table(
-            DatabaseName="db", TableInput=table | {"StorageDescriptor": PARQUET | {"Location": "s3://lake/t"}}
-        )
-        for p in "12":
-            s3.put_object(Bucket="lake", Key=f"t/p={p}/0.parquet", Body=parquet(1))
-            folder = PARQUET | {"Location": f"s3://lake/t/p={p}"}
-            partition = {"Values": [p], "Parameters": {"numFiles": "1"}, "StorageDescriptor": folder}
-            glue.create_partition(DatabaseName="db", TableName="t", PartitionInput=partition)
+        create_partitioned(s3, glue, 2)
         settings = {"catalog": f"glue=glue://us-east-1?endpoint={endpoint}"}
         cluster = new_cluster(None, env=s3_env(endpoint), coordinator=settings).start(1, 1)
         assert once(cluster, "SELECT sum(n) FROM glue.db.t") == [(2,)]

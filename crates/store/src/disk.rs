@@ -7,7 +7,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use holdfast_interrupt::Charge;
 use object_store::path::Path;
@@ -135,6 +135,18 @@ fn e_tag(file: &Metadata) -> String {
         file.ctime(),
         file.ctime_nsec()
     )
+}
+
+/// When the inode of the file with this ETag was last changed.
+pub fn changed_at(e_tag: &str) -> Option<SystemTime> {
+    let (seconds, nanoseconds) = e_tag.trim_matches('"').rsplit_once('-')?.1.split_once('.')?;
+    Some(UNIX_EPOCH + Duration::new(u64::from_str_radix(seconds, 16).ok()?, u32::from_str_radix(nanoseconds, 16).ok()?))
+}
+
+/// Whether the file is known to have another ETag by now.
+pub async fn has_changed(location: Path, e_tag: String) -> bool {
+    let look = move || Ok(fs::metadata(on_disk(&location)).is_ok_and(|file| !has_e_tag(&file, &e_tag)));
+    blocking(look).await.unwrap_or(false)
 }
 
 /// The form of an ETag that outlasts a `chmod` or a new hard link, for a file that nobody may rewrite.

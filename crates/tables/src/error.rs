@@ -27,6 +27,10 @@ pub fn unsupported(message: impl Into<String>) -> QueryError {
     QueryError::new(ErrorCode::NotSupported, message)
 }
 
+pub fn other_format(file: impl Display, format: &str) -> QueryError {
+    unsupported(format!("{file} is not a Parquet file but {format}, and no other format is supported"))
+}
+
 /// For a column that has a value which cannot be given as it is.
 pub fn unreadable(column: &str, file: impl Display, reason: impl Display) -> QueryError {
     unsupported(format!("cannot read the column {column} of {file}: {reason}"))

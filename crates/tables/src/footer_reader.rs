@@ -7,12 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use holdfast_interrupt::Charge;
-use holdfast_store::{Volume, disk};
+use holdfast_protocol::QueryError;
+use holdfast_store::Volume;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::FooterTail;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Result, corrupt, decoding, overwritten, unsupported};
+use crate::error::{Result, corrupt, decoding, other_format, overwritten, unsupported};
 use crate::file::{PinnedFile, Version};
 use crate::overwrites::resized;
 use crate::storage::{Storage, same_e_tag};
@@ -22,6 +23,16 @@ const LEAST_GUESS_BYTES: u64 = 32 << 10;
 const LARGEST_GUESS_BYTES: u64 = 1 << 20;
 /// A footer takes some ten times this once it is decoded.
 const LARGEST_FOOTER_BYTES: usize = 128 << 20;
+
+/// How files of other formats begin. Hive and Athena give their files no extension.
+const SIGNATURES: [(&[u8], &str); 6] = [
+    (b"ORC", "ORC"),
+    (b"Obj\x01", "Avro"),
+    (b"ARROW1", "Arrow"),
+    (b"\x1f\x8b", "a gzip file"),
+    (b"BZh", "a bzip2 file"),
+    (b"\x28\xb5\x2f\xfd", "a Zstandard file"),
+];
 
 /// A footer as its file stores it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,7 +73,7 @@ impl FooterReader {
         let is_iceberg = matches!(file.version, Version::Commit(..));
         let too_small = || corrupt(file, format!("{} bytes are too few for a Parquet file", file.size));
         if file.size < FOOTER_SIZE as u64 && !is_iceberg {
-            return Err(too_small());
+            return Err(self.other_format(file).await.unwrap_or_else(too_small));
         }
         let address = file.address()?;
         let guess = self.guess_bytes.load(Relaxed).max(least_bytes).min(file.size).max(FOOTER_SIZE as u64);
@@ -75,7 +86,10 @@ impl FooterReader {
         }
         let malformed = |error| if size == file.size { error } else { resized(file, size) };
         let last = tail.last_chunk().ok_or_else(|| malformed(too_small()))?;
-        let last = decoding(file, || FooterTail::try_new(last)).map_err(malformed)?;
+        let last = match decoding(file, || FooterTail::try_new(last)) {
+            Ok(last) => last,
+            Err(error) => return Err(self.other_format(file).await.unwrap_or_else(|| malformed(error))),
+        };
         if last.is_encrypted_footer() {
             return Err(unsupported(format!("{file} uses Parquet encryption, which is not supported")));
         }
@@ -89,9 +103,7 @@ impl FooterReader {
             )));
         }
         self.learn(length as u64);
-        // An Iceberg file's is kept from one query to the next, with its footer.
-        let is_kept = address.volume == Volume::Disk && is_iceberg;
-        let e_tag = found.e_tag.map(|e_tag| if is_kept { disk::lasting(&e_tag) } else { e_tag });
+        let e_tag = found.e_tag;
         let bytes = match (tail.len() - FOOTER_SIZE).checked_sub(length) {
             // A copy, which does not keep the rest of the tail in memory.
             Some(skipped) => Bytes::copy_from_slice(&tail[skipped..skipped + length]),
@@ -104,6 +116,24 @@ impl FooterReader {
             }
         };
         Ok((EncodedFooter { file: file.clone(), size, modified: found.last_modified, e_tag, bytes }, tail))
+    }
+
+    /// The error for a file that does not end as Parquet does, if it begins as another format and is not named as Parquet.
+    async fn other_format(&self, file: &PinnedFile) -> Option<QueryError> {
+        const START_BYTES: u64 = 512;
+        let name = file.url.rsplit('/').next()?.to_lowercase();
+        if matches!(file.version, Version::Commit(..)) || name.contains(".parq") || name.ends_with(".pq") {
+            return None;
+        }
+        let start = self.storage.read_range(&file.address().ok()?, None, 0..file.size.min(START_BYTES)).await.ok()?;
+        // Hive separates fields by the bytes from 1 on.
+        let is_text = |byte: &u8| *byte >= b' ' || matches!(byte, 1..=3 | b'\t' | b'\n' | b'\r');
+        let format = match SIGNATURES.iter().find(|(signature, _)| start.starts_with(signature)) {
+            Some((_, format)) => format,
+            None if !start.starts_with(b"PAR") && start.iter().all(is_text) => "text, such as CSV or JSON",
+            None => return None,
+        };
+        Some(other_format(file, format))
     }
 
     fn learn(&self, footer_bytes: u64) {

@@ -67,6 +67,7 @@ pub struct Accepted {
 pub struct Written {
     pub file: PinnedFile,
     size: u64,
+    /// On a disk, the last change of its inode.
     at: DateTime<Utc>,
 }
 
@@ -80,7 +81,7 @@ impl Written {
     /// Fails if the file was written after the query was accepted.
     pub fn check(&self, accepted: Accepted) -> Result<()> {
         let Some(StoreClock { listed_at_us, lead_us }) = accepted.store_clock else { return Ok(()) };
-        // Anybody can set a time on a disk. One that is still to come is not when the file was written.
+        // The disk's clock is ahead of this node's, so its times say nothing.
         if self.file.url.starts_with("file:") && self.at > Utc::now() + SECOND {
             return Ok(());
         }

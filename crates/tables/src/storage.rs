@@ -34,7 +34,7 @@ use crate::vended::{Leases, Vendor};
 const REQUESTS_AT_ONCE: RangeInclusive<usize> = 512..=2048;
 
 /// What S3 gives for one request of a listing.
-const OBJECTS_IN_PAGE: usize = 1000;
+pub const OBJECTS_IN_PAGE: usize = 1000;
 const CONCURRENT_LISTINGS: usize = 64;
 
 static RESUMED: AtomicU64 = AtomicU64::new(0);
@@ -178,11 +178,15 @@ impl Storage {
         }
     }
 
+    /// The first page of the files below a folder in a bucket.
+    pub async fn first_descendants(&self, folder: &Address) -> Result<Vec<ObjectMeta>> {
+        let page = self.store(folder).await?.list(Some(&folder.path)).take(OBJECTS_IN_PAGE).try_collect();
+        page.await.map_err(|error| from_listing(folder, error))
+    }
+
     /// The pages of one listing come one after the other. So if there are several, the folders within are listed side by side.
     async fn descendants_in_parallel(&self, folder: &Address) -> Result<Vec<ObjectMeta>> {
-        let first_page =
-            self.store(folder).await?.list(Some(&folder.path)).take(OBJECTS_IN_PAGE).try_collect::<Vec<_>>();
-        let first_page = first_page.await.map_err(|error| from_listing(folder, error))?;
+        let first_page = self.first_descendants(folder).await?;
         if first_page.len() < OBJECTS_IN_PAGE {
             return Ok(first_page);
         }

@@ -153,7 +153,7 @@ mod tests {
             write(odd, record_batch!(("id", Int64, [1]), (name, Boolean, [true])).unwrap());
             let children = storage.children(&location).await.unwrap();
             let files =
-                data_files(&storage, &location, children, true, crate::folder::Strays::PassedOver).await.unwrap();
+                data_files(&storage, &location, children, true, crate::folder::Strays::PassedOver).await.unwrap().files;
             let large = folders.pin_with_sample(&location, files.clone()).await.unwrap();
             assert_eq!(large.columns(), folders.pin_with_footers(&location, files).await.unwrap().columns());
             assert_eq!(large.columns()[1].field.name(), name);

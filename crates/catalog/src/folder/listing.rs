@@ -3,12 +3,13 @@
 use std::collections::HashSet;
 
 use holdfast_store::Address;
-use holdfast_tables::error::{Result, unsupported};
+use holdfast_tables::error::{Result, other_format, unsupported};
 use holdfast_tables::file::{PinnedFile, Version};
 use itertools::Itertools;
 use object_store::ObjectMeta;
 
 use super::databricks::job_of_mark;
+use super::staging::Staged;
 use super::streaming_sink::LOG_FOLDER;
 
 /// Formats that keep replaced rows in Parquet files beside the live ones, so that reading every file would be wrong.
@@ -17,6 +18,9 @@ const FOREIGN_FORMATS: [(&str, &str); 3] =
 
 /// Data that would be missing from the answer if it were passed over.
 const FOREIGN_EXTENSIONS: &[&str] = &["arrow", "avro", "csv", "feather", "jsonl", "ndjson", "orc", "tsv"];
+
+/// Beside Parquet files these are notes. In a partition without any, or compressed, they may well be data.
+const DOUBTFUL_EXTENSIONS: &[&str] = &["json", "log", "txt", "xml"];
 
 /// What people and tools leave beside the data: notes, checksums, and files that are still being written.
 const IGNORED_EXTENSIONS: &[&str] = &[
@@ -64,11 +68,14 @@ pub struct Listing {
     pub files: Vec<PinnedFile>,
     /// Those of Databricks, which say which of the files count. Most tables have none.
     pub marks: Vec<Address>,
+    /// What writers have in their staging folders.
+    pub staged: Vec<Staged>,
 }
 
 /// A file is data unless it is known not to be. If it then is not Parquet, reading its footer fails and names it.
 pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) -> Result<Listing> {
     let (mut files, mut marks, mut other_file) = (Vec::new(), Vec::new(), None);
+    let (mut doubtful, mut staged) = (Vec::new(), Vec::new());
     let markers = markers(&objects);
     let partition_levels =
         partition_levels(objects.iter().filter(|it| it.size > 0).map(|it| path_within(location, it)));
@@ -76,6 +83,7 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) ->
         let relative = path_within(location, &object);
         refuse_other_formats(location, relative)?;
         let (folders, name) = relative.rsplit_once('/').unwrap_or(("", relative));
+        staged.extend(Staged::at(location, relative));
         let is_set_aside =
             |(level, folder): (usize, &str)| folder.starts_with('_') && partition_levels.contains(&level);
         if folders.split('/').any(is_hidden) || folders.split('/').enumerate().any(is_set_aside) {
@@ -92,12 +100,18 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) ->
         let (stem, extension) = name.rsplit_once('.').unwrap_or((&name, ""));
         // Rust's writers add `#1` to a name until the file is whole, and others may number their files so.
         let follows_parquet = stem.ends_with(".parquet") || extension.starts_with("parquet#");
+        let compressed =
+            stem.rsplit_once('.').map(|(_, within)| within).filter(|_| CODEC_EXTENSIONS.contains(&extension));
+        let is_foreign = |within| FOREIGN_EXTENSIONS.contains(&within) || DOUBTFUL_EXTENSIONS.contains(&within);
         if object.size == 0 && (object.e_tag.is_none() || markers.contains(object.location.as_ref())) {
             // A folder.
-        } else if FOREIGN_EXTENSIONS.contains(&extension) {
-            return Err(unsupported(format!("{url} is not a Parquet file, and no other format is supported")));
+        } else if FOREIGN_EXTENSIONS.contains(&extension) || compressed.is_some_and(is_foreign) {
+            return Err(other_format(url, &compressed.unwrap_or(extension).to_uppercase()));
         } else if IGNORED_EXTENSIONS.contains(&extension) && (strays == Strays::PassedOver || extension == "_copying_")
         {
+            if DOUBTFUL_EXTENSIONS.contains(&extension) && object.size > 0 && is_partition(folders) {
+                doubtful.push(url.clone());
+            }
             other_file = Some(url);
         } else if follows_parquet
             && !IGNORED_EXTENSIONS.contains(&extension)
@@ -114,7 +128,34 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) ->
         return Err(unsupported(format!("{location} holds no Parquet files, only others such as {other}")));
     }
     files.sort_by(|a, b| a.url.cmp(&b.url));
-    Ok(Listing { files, marks })
+    let is_alone = |other: &&String| within(&files, folder_of(other)).is_empty();
+    if let Some(other) = doubtful.iter().filter(is_alone).min() {
+        return Err(unsupported(format!(
+            "the partition {} holds no Parquet files, only others such as {other}, and no other format is supported; \
+             start their names with _ to have them passed over",
+            folder_of(other)
+        )));
+    }
+    Ok(Listing { files, marks, staged })
+}
+
+/// Whether a folder, given by its path within the table, is named like `day=1` or `2024/01/02`.
+fn is_partition(folders: &str) -> bool {
+    folders
+        .rsplit('/')
+        .next()
+        .is_some_and(|name| name.contains('=') || name.starts_with(|it: char| it.is_ascii_digit()))
+}
+
+/// With its last slash.
+fn folder_of(url: &str) -> &str {
+    url.trim_end_matches(|it| it != '/')
+}
+
+/// Those of the files, which are in order of their names, that are below a folder.
+pub fn within<'a>(files: &'a [PinnedFile], folder: &str) -> &'a [PinnedFile] {
+    let rest = &files[files.partition_point(|file| file.url.as_str() < folder)..];
+    &rest[..rest.partition_point(|file| file.url.starts_with(folder))]
 }
 
 fn path_within<'a>(location: &Address, object: &'a ObjectMeta) -> &'a str {

@@ -8,6 +8,7 @@ mod pack;
 mod snapshot;
 mod spark;
 mod spelling;
+mod staging;
 mod streaming_sink;
 
 use std::collections::{HashMap, HashSet};
@@ -28,11 +29,12 @@ use object_store::{ListResult, ObjectStore};
 use tokio::sync::{Mutex, Semaphore};
 
 use self::large::{LargeFolder, Layout};
-use self::listing::Listing;
+pub use self::listing::Listing;
 pub use self::listing::Strays;
 pub use self::listing::is_hidden;
 use self::pack::Pack;
 pub use self::snapshot::FolderSnapshot;
+pub use self::staging::check as check_staged;
 use self::streaming_sink::LOG_FOLDER;
 pub use self::streaming_sink::SinkLog;
 use crate::off_thread::off_thread;
@@ -115,7 +117,16 @@ impl Folders {
 
     /// `children` is a fresh listing of what is directly in the folder.
     pub async fn pin(&self, location: &Address, children: ListResult) -> Result<Arc<dyn Snapshot>> {
-        let files = data_files(&self.storage, location, children, true, Strays::PassedOver).await?;
+        let Listing { files, staged, .. } =
+            data_files(&self.storage, location, children, true, Strays::PassedOver).await?;
+        let may_have_lost_files = |folder: &str| {
+            let is_lost = |earlier: &PinnedFile| {
+                earlier.url.starts_with(folder) && files.binary_search_by(|file| file.url.cmp(&earlier.url)).is_err()
+            };
+            folder == format!("{location}/")
+                || self.latest.get(location).is_some_and(|latest| latest.footers().any(|it| is_lost(&it.file)))
+        };
+        staging::check(&staged, &files, may_have_lost_files)?;
         Ok(match files.len() {
             ..=MOST_FOOTERS => self.pin_with_footers(location, files).await?,
             _ => Arc::new(self.pin_with_sample(location, files).await?),
@@ -240,7 +251,7 @@ pub async fn data_files(
     children: ListResult,
     is_recursive: bool,
     strays: Strays,
-) -> Result<Vec<PinnedFile>> {
+) -> Result<Listing> {
     refuse_data_of_iceberg(storage, location).await?;
     // The log comes first, so that a listing of the folders within has all that it commits.
     let log = inspect(storage, location, &children).await?;
@@ -250,7 +261,7 @@ pub async fn data_files(
     if location.volume == Volume::Disk && !is_flat && objects.is_empty() {
         return Err(QueryError::new(ErrorCode::SnapshotGone, format!("{location} went away while it was listed")));
     }
-    let Listing { mut files, marks } = listing::sort_out(location, objects, strays)?;
+    let Listing { mut files, marks, staged } = listing::sort_out(location, objects, strays)?;
     if let Some(log) = log {
         files = log.committed(location, files)?;
     }
@@ -258,7 +269,7 @@ pub async fn data_files(
         files.retain(|file| !is_in_subfolder(file, location));
     }
     listing::check_underscored_partitions(location, &files)?;
-    databricks::committed(storage, &marks, files).await
+    Ok(Listing { files: databricks::committed(storage, &marks, files).await?, marks, staged })
 }
 
 /// Only the metadata beside such a folder says which of its files count.

@@ -34,6 +34,8 @@ pub struct Folder {
     pub input_format: String,
     pub serde: String,
     pub serde_parameters: HashMap<String, String>,
+    /// A partition's `numFiles`, which may be stale.
+    pub counted_files: Option<usize>,
 }
 
 #[derive(Clone)]
@@ -106,7 +108,7 @@ impl Description {
 
     /// How many files the metastore has counted in a managed table without partitions, if `listing` of its folder has fewer and
     /// nothing newer. A bucket is moved file by file, so that is how a rename looks half-way. The counts of partitions prove
-    /// nothing, since Spark leaves them stale.
+    /// less, since Spark leaves them stale: see [`super::moves`].
     pub fn unmet_count_of_files(&self, listing: &ListResult) -> Option<i64> {
         let number = |name: &str| self.parameters.get(name)?.parse::<i64>().ok();
         let (counted, counted_at_s) = (number("numFiles")?, number("transient_lastDdlTime")?);
@@ -188,6 +190,10 @@ fn is_pattern(location: &str) -> bool {
 }
 
 impl Folder {
+    pub fn of_partition_with(self, parameters: &HashMap<String, String>) -> Self {
+        Self { counted_files: parameters.get("numFiles").and_then(|count| count.parse().ok()), ..self }
+    }
+
     /// Each partition has a format of its own.
     pub fn check(&self, name: &str) -> Result<()> {
         if !PARQUET_SERDES.contains(&&*self.serde) || !PARQUET_INPUT_FORMATS.contains(&&*self.input_format) {

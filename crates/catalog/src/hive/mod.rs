@@ -1,6 +1,7 @@
 //! Hive's tables: a metastore has their columns and partitions, and each partition is a folder of Parquet files.
 
 mod definition;
+mod moves;
 mod parents;
 mod snapshot;
 mod types;
@@ -18,6 +19,7 @@ use moka::future::Cache;
 use tokio::sync::Semaphore;
 
 pub use self::definition::{Column, Description, Folder, HiveOptions, HiveTable};
+use self::moves::Moves;
 use self::snapshot::HiveSnapshot;
 
 /// What Hive names a partition whose value is NULL or empty.
@@ -55,6 +57,7 @@ pub struct Partition {
 pub struct Hive {
     footers: Footers,
     reads: Arc<Semaphore>,
+    moves: Moves,
     /// Where the engine writes and deletes, and so where no partition may be.
     store: Option<Address>,
     /// Of partitioned tables, by their folder, columns and number of partitions. They serve only for planning.
@@ -64,7 +67,7 @@ pub struct Hive {
 impl Hive {
     pub fn new(footers: Footers, store: Option<Address>) -> Self {
         let estimates = Cache::builder().max_capacity(REMEMBERED_ESTIMATES).time_to_live(ESTIMATES_LAST).build();
-        Self { footers, reads: Arc::new(Semaphore::new(CONCURRENT_READS)), store, estimates }
+        Self { footers, reads: Arc::new(Semaphore::new(CONCURRENT_READS)), moves: Moves::new(), store, estimates }
     }
 
     pub async fn pin(&self, table: HiveTable) -> Result<Arc<HiveSnapshot>> {

@@ -26,7 +26,7 @@ use tokio::sync::{Mutex, OnceCell};
 
 use super::parents::Parents;
 use super::{CONCURRENT_READS, Column, Folder, Hive, HiveTable, Partition, types};
-use crate::folder::{self, FolderSnapshot, SinkLog};
+use crate::folder::{self, FolderSnapshot, Listing, SinkLog};
 use crate::listings::{packed, spread};
 use crate::metastore::refuse_overlap;
 use crate::off_thread::off_thread;
@@ -182,6 +182,10 @@ impl HiveSnapshot {
         let wanted = missing.into_iter().zip(folders).collect_vec();
         let found = parents.of_one_version(&self.table.description, &locations, || self.list_each(&wanted)).await?;
         if !found.is_empty() {
+            let counts: HashMap<_, _> = found.iter().map(|(position, files)| (position, files.len())).collect();
+            let counts = wanted.iter().filter_map(|(position, folder)| Some((folder.as_ref()?, counts[position])));
+            let counts = counts.collect_vec();
+            self.hive.moves.check(self.hive.footers.storage(), &self.table.description, counts).await?;
             check_unmoved(&self.table, &locations).await?;
             listed.extend(found);
         }
@@ -236,7 +240,10 @@ impl HiveSnapshot {
             return Err(QueryError::new(ErrorCode::SnapshotGone, message));
         }
         let is_recursive = self.table.options.recursive != Some(false);
-        let mut files = folder::data_files(storage, &location, children, is_recursive, folder::Strays::Read).await?;
+        let Listing { mut files, staged, .. } =
+            folder::data_files(storage, &location, children, is_recursive, folder::Strays::Read).await?;
+        // The first `INSERT` into a table looks like an overwrite.
+        folder::check_staged(&staged, &files, |_| false)?;
         if let Some(log) = log {
             files = log.committed(&location, files)?;
         }

@@ -113,7 +113,7 @@ impl Partitions for OfTable {
             Partition {
                 name: format!("({})", values.join(", ")),
                 values,
-                folder: Some(folder(&it["StorageDescriptor"])),
+                folder: Some(folder(&it["StorageDescriptor"]).of_partition_with(&properties(&it["Parameters"]))),
             }
         };
         let dropped = || QueryError::new(ErrorCode::SnapshotGone, format!("{schema}.{name} has just been dropped"));
@@ -247,5 +247,6 @@ fn folder(descriptor: &Value) -> Folder {
         input_format: text(&descriptor["InputFormat"]),
         serde: text(&descriptor["SerdeInfo"]["SerializationLibrary"]),
         serde_parameters: properties(&descriptor["SerdeInfo"]["Parameters"]),
+        counted_files: None,
     }
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_store::Volume;
+use holdfast_store::{Volume, disk};
 use moka::future::Cache;
 
 use super::Footer;
@@ -36,6 +37,12 @@ pub struct Footers {
 /// Nothing says that a file has been compacted away. Without this, such files would fill the cache.
 const FORGET_AFTER: Duration = Duration::from_mins(20);
 
+/// On a disk, a `chmod` or a new link gives a file another ETag, as an overwrite does. Another engine's Iceberg file is
+/// therefore looked at for each scan, so that such a change fails only the queries that were accepted before it.
+fn may_be_outdated(footer: &Footer) -> bool {
+    footer.written.is_some() && footer.is_on_disk()
+}
+
 impl Footers {
     pub fn new(storage: Storage, capacity_bytes: u64) -> Self {
         let weigh = |_: &PinnedFile, footer: &Arc<Footer>| footer.memory_bytes().try_into().unwrap_or(u32::MAX);
@@ -51,18 +58,30 @@ impl Footers {
         &self.storage
     }
 
+    /// Whether `get` needs no request.
     pub fn has(&self, file: &PinnedFile) -> bool {
-        self.cache.contains_key(file)
+        self.cache.get(file).now_or_never().flatten().is_some_and(|footer| !may_be_outdated(&footer))
     }
 
     pub async fn get(&self, file: &PinnedFile) -> Result<Arc<Footer>> {
+        if let Some(kept) = self.cache.get(file).await {
+            match kept.e_tag.as_ref().filter(|_| may_be_outdated(&kept)) {
+                Some(e_tag) if disk::has_changed(kept.address.path.clone(), e_tag.clone()).await => {
+                    self.cache.invalidate(file).await;
+                }
+                _ => return Ok(kept),
+            }
+        }
         let load = async { Footer::decode_within(&self.reader.read(file).await?, &self.memory).map(Arc::new) };
         self.cache.try_get_with_by_ref(file, load).await.map_err(Arc::unwrap_or_clone)
     }
 
     /// Like `get`, for a file whose rows are about to be read. If it is small and in a bucket, one request brings all of it.
     pub async fn open(&self, file: &PinnedFile) -> Result<(Arc<Footer>, WholeFile)> {
-        if file.size > LARGEST_WHOLE_FILE_BYTES || self.has(file) || file.address()?.volume == Volume::Disk {
+        if file.size > LARGEST_WHOLE_FILE_BYTES
+            || self.cache.contains_key(file)
+            || file.address()?.volume == Volume::Disk
+        {
             return Ok((self.get(file).await?, WholeFile::default()));
         }
         let mut contents = None;

@@ -13,7 +13,7 @@ use arrow::array::{ArrayRef, UInt64Array};
 use arrow::datatypes::{DataType, Field, Fields, IntervalUnit, Schema, TimeUnit};
 use bytes::Bytes;
 use holdfast_protocol::codec;
-use holdfast_store::{Address, Volume};
+use holdfast_store::{Address, Volume, disk};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
@@ -91,7 +91,13 @@ impl Footer {
             let misdescribed = categories::with_wrong_statistics(metadata.file_metadata());
             let own_name = calendar::property(metadata.file_metadata(), FILE_NAME_PROPERTY);
             let is_iceberg = matches!(file.version, Version::Commit(..));
-            let written = is_iceberg.then(|| Written::new(&file, size, modified, own_name)).flatten().map(Arc::new);
+            let is_on_disk = address.volume == Volume::Disk;
+            // Anybody can set the time of writing on a disk, as `cp -p` does.
+            let changed =
+                e_tag.as_deref().filter(|_| is_on_disk).and_then(disk::changed_at).map_or(modified, Into::into);
+            let written = is_iceberg.then(|| Written::new(&file, size, changed, own_name)).flatten().map(Arc::new);
+            let is_ours = is_iceberg && written.is_none();
+            let e_tag = e_tag.map(|e_tag| if is_ours && is_on_disk { disk::lasting(&e_tag) } else { e_tag });
             let (reader, narrow_reader) = (reader_metadata(metadata)?, OnceLock::new());
             let stored_fields = StoredField::all(reader.schema().fields());
             let fingerprint = xxh3_128(&codec::encode(&(&file, &e_tag)));
@@ -128,6 +134,23 @@ impl Footer {
         let has_all_sizes = column_sizes.columns as usize == self.reader.parquet_schema().num_columns();
         self.row_groups.iter().map(|group| group.rows).sum::<u64>() == rows
             && (!has_all_sizes || bytes == column_sizes.bytes)
+    }
+
+    /// The same footer, but none of its statistics is believed.
+    pub fn without_statistics(&self) -> Self {
+        Self {
+            file: self.file.clone(),
+            written: self.written.clone(),
+            reader: self.reader.clone(),
+            narrow_reader: self.narrow_reader.clone(),
+            row_groups: self.row_groups.clone(),
+            address: self.address.clone(),
+            e_tag: self.e_tag.clone(),
+            stored_fields: StoredField::all(self.fields()),
+            misdescribed: (0..self.reader.parquet_schema().num_columns()).collect(),
+            contents: Mutex::new(self.contents.lock().clone()),
+            ..*self
+        }
     }
 
     /// A top-level field or a subfield, by its number.

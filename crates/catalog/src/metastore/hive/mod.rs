@@ -133,8 +133,14 @@ impl Partitions for OfTable {
         let replies = try_join_all(calls).await?;
         let as_named = |value: String| if value.is_empty() { DEFAULT_PARTITION.to_owned() } else { value };
         let found = replies.iter().flatten().flat_map(Value::items);
-        let found: HashMap<Vec<String>, Folder> =
-            found.map(|it| (it.field(1).texts().into_iter().map(as_named).collect(), folder(it.field(6)))).collect();
+        let found: HashMap<Vec<String>, Folder> = found
+            .map(|it| {
+                (
+                    it.field(1).texts().into_iter().map(as_named).collect(),
+                    folder(it.field(6)).of_partition_with(&it.field(7).properties()),
+                )
+            })
+            .collect();
         Ok(partitions.iter().map(|partition| found.get(&partition.values).cloned()).collect())
     }
 }
@@ -145,7 +151,13 @@ fn columns(list: &Value) -> Vec<Column> {
 
 fn folder(descriptor: &Value) -> Folder {
     let (location, input_format, serde) = (descriptor.field(2).text(), descriptor.field(3).text(), descriptor.field(7));
-    Folder { location, input_format, serde: serde.field(2).text(), serde_parameters: serde.field(3).properties() }
+    Folder {
+        location,
+        input_format,
+        serde: serde.field(2).text(),
+        serde_parameters: serde.field(3).properties(),
+        counted_files: None,
+    }
 }
 
 /// The server trims a name, and takes `@catalog#schema` and patterns. Each would be a second name for a table, which no

@@ -1,0 +1,119 @@
+"""Folders and files that would give a part of their rows, or the wrong ones, if they were taken as they look."""
+
+import gzip
+import io
+import shutil
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+from pyarrow import orc
+
+from harness import Cluster, QueryFailed
+from tests.catalogs.test_false_answers import once
+from tests.test_messy_files import put, write
+
+pytestmark = pytest.mark.xdist_group("misleading-folders")
+
+OLD, NEW = uuid.uuid4(), uuid.uuid4()
+
+
+@pytest.fixture(scope="module")
+def tables(tmp_path_factory) -> Path:
+    return tmp_path_factory.mktemp("tables")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, tables) -> Iterator[Cluster]:
+    folder = tmp_path_factory.mktemp("cluster")
+    with Cluster(folder, tables, coordinator={"catalog": f"w=warehouse:{folder}/w"}) as cluster:
+        yield cluster.start(1, 1)
+
+
+@pytest.fixture
+def table(tables) -> Path:
+    return tables / f"t{uuid.uuid4().hex}"
+
+
+def total(cluster: Cluster, table: Path) -> int | str:
+    answer = once(cluster, f"SELECT sum(n) FROM {table.name}")
+    return answer if isinstance(answer, str) else answer[0][0]
+
+
+def as_orc() -> bytes:
+    orc.write_table(pa.table({"n": [1]}), file := io.BytesIO())
+    return file.getvalue()
+
+
+@pytest.mark.parametrize(
+    ("name", "contents", "words"),
+    [
+        ("day=2/a.json", b'{"n": 2}', "day=2/ holds no Parquet files"),
+        ("2024/01/02/a.txt", b"2", "02/ holds no Parquet files"),
+        ("day=1/a.csv.gz", gzip.compress(b"n\n2\n"), "but CSV"),
+        ("day=1/a.json.gz", gzip.compress(b'{"n": 2}'), "but JSON"),
+        ("day=1/000000_0", as_orc(), "but ORC"),
+        ("day=1/000000_0.gz", gzip.compress(b"2\x013\n"), "but a gzip file"),
+        ("day=1/000001_0", b"2\x013\n", "but text"),
+    ],
+    ids=lambda it: it if isinstance(it, str) else "",
+)
+def test_another_format_is_refused_by_name(cluster, table, name, contents, words):
+    write(table / "day=1/a.parquet", {"n": [1]})
+    put(table / name, contents)
+    with pytest.raises(QueryFailed, match=words) as refusal:
+        cluster.client().query(f"TABLE {table.name}")
+    assert refusal.value.code == "NOT_SUPPORTED" and name in str(refusal.value)
+
+
+def test_notes_and_unfinished_files_are_still_passed_over(cluster, table):
+    write(table / "year=1/day=1/a.parquet", {"n": [1]})
+    for name in "year=1/day=1/a.json", "year=1/schema.json", "docs/a.txt", "year=2/README.md", "year=3/a.parquet.tmp":
+        put(table / name, b"{}")
+    assert total(cluster, table) == 1
+    put(table / "year=1/day=1/000000_0", b"PAR1 and no more")
+    assert total(cluster, table) == "CORRUPT_FILE"
+
+
+def part(job: uuid.UUID, n: int, folder: Path) -> Path:
+    return write(folder / f"part-{n:05}-{job}-c000.snappy.parquet", {"n": [n]})
+
+
+@pytest.mark.parametrize("staging", ["_temporary/0/task_1", f".spark-staging-{NEW}"], ids=["static", "dynamic"])
+def test_a_job_that_is_publishing_its_files_gives_no_part_of_them(cluster, table, staging):
+    part(OLD, 1, table / "day=1")
+    first, second = (part(NEW, n, table / staging / f"day={n}") for n in (2, 4))
+    assert total(cluster, table) == 1
+    first.parent.rename(table / "day=2")
+    assert total(cluster, table) == "SNAPSHOT_GONE"
+    # In a bucket a file is copied before it is deleted.
+    shutil.copytree(second.parent, table / "day=4")
+    assert total(cluster, table) == 7
+
+
+@pytest.mark.parametrize("within", ["", "day=2"], ids=["table", "partition"])
+def test_an_overwrite_gives_no_part_of_its_files(cluster, table, within):
+    """This job publishes the files of each task as that ends."""
+    others = 8 * bool(within and part(OLD, 8, table / "day=1"))
+    old = part(OLD, 1, output := table / within)
+    assert total(cluster, table) == others + 1
+    old.unlink()
+    (attempts := output / "_temporary/0/_temporary").mkdir(parents=True)
+    assert total(cluster, table) == "SNAPSHOT_GONE"
+    part(NEW, 2, output)
+    last = part(NEW, 4, attempts / "attempt_1")
+    assert total(cluster, table) == "SNAPSHOT_GONE"
+    last.rename(output / last.name)
+    assert total(cluster, table) == others + 6
+
+
+def test_an_append_and_the_leftovers_of_a_failed_job_fail_no_query(cluster, table):
+    part(OLD, 1, table / "day=1")
+    part(uuid.uuid4(), 64, table / "_temporary/0/task_1/day=1")
+    assert total(cluster, table) == 1
+    part(NEW, 4, table / "day=2/_temporary/0/_temporary/attempt_1")
+    assert total(cluster, table) == 1
+    part(NEW, 2, table / "day=2")
+    assert [total(cluster, table) for _ in range(2)] == [3, 3]
