@@ -1,17 +1,20 @@
 CARGO ?= cargo
 VENV := .cache/venv/bin
-# Each Python test runs a cluster of several processes.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
-PYTEST := $(VENV)/pytest --numprocesses $(TEST_JOBS) --dist loadgroup --durations 10
+# $(call pytest,NAME,N) runs N tests at once on 32 cores. Each has a cluster of several processes, which mostly wait.
+pytest = scripts/timed $1 $(VENV)/pytest --dist loadgroup --durations 10 --record-times $1 \
+	--numprocesses $$(( ($$(nproc) * $2 + 31) / 32 ))
+# Runs a command without the caller's variables, as pytest does by itself.
+ISOLATED := $(VENV)/python -m harness.environment
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 CARGO_DENY := .cache/cargo-deny-0.22.3/bin/cargo-deny
 # The build for tests. Our own crates have assertions and overflow checks, and their safety rules can be switched off,
-# to show that the tests notice. Its binary must never stay in target/.
-SABOTAGE := --release --workspace --features holdfast/sabotage,holdfast-simulator/sabotage \
+# to show that the tests notice. It has a folder of its own, so its binary is never taken for the real one.
+SABOTAGE := --release --target-dir target/sabotage --features holdfast/sabotage,holdfast-simulator/sabotage \
 	--config profile.release.debug-assertions=true --config profile.release.overflow-checks=true
 SWEEPS := ten_thousand_seeds the_promises_hold_when manifest::tests::damage joins_of_every_type windows::frames_of
 
-.PHONY: build dist check quick demo docs engine-version wheel install prepare lint test programs sabotage test-rust test-python test-assertions test-reuse test-check
+.PHONY: build dist check quick demo docs engine-version wheel install prepare lint test libraries release sabotage \
+	test-rust test-python test-assertions test-reuse test-check
 
 build:
 	$(CARGO) build --release
@@ -28,7 +31,7 @@ check:
 # What runs before a merge: the lints, that loop, and the end-to-end tests of tests/quick.txt on the dev build.
 quick: lint check
 	$(CARGO) build --workspace --bin holdfast
-	HARNESS_BINARY=target/debug/holdfast $(PYTEST) $(shell grep '^tests/' tests/quick.txt)
+	HARNESS_BINARY=target/debug/holdfast $(call pytest,quick,12) $(shell grep '^tests/' tests/quick.txt)
 
 demo: build
 	target/release/holdfast demo
@@ -43,10 +46,13 @@ wheel: dist
 	python3 -m pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir dist ./python
 	@ls dist/*.whl
 
-# What only builds or downloads runs side by side. The tests then take turns, so that none starves another of CPU.
+# First all that builds or downloads, side by side, and then all tests. The independent check needs an idle machine.
 test:
-	$(MAKE) --jobs --output-sync=target prepare lint programs
-	$(MAKE) test-rust test-python test-assertions test-reuse test-check
+	rm -f .cache/times/parts.txt
+	scripts/timed all-builds $(MAKE) --jobs --output-sync=target prepare lint release sabotage
+	scripts/timed all-tests $(MAKE) --jobs --keep-going --output-sync=target test-rust test-python test-assertions test-reuse
+	$(MAKE) test-check
+	@cat .cache/times/parts.txt
 
 # After a change to what nodes must agree on. A test says when.
 engine-version:
@@ -56,13 +62,13 @@ install:
 	scripts/install
 
 prepare: install
-	$(VENV)/python -m harness.prepare
+	scripts/timed prepare $(VENV)/python -m harness.prepare
 
 # In the dev profile, whose folder has a lock of its own, so that it can run beside a release build.
 lint: install $(CARGO_DENY)
 	$(CARGO) fmt --all --check
-	$(CARGO) clippy --workspace --all-targets --all-features -- --deny warnings
-	RUSTDOCFLAGS="--deny warnings" $(CARGO) doc --workspace --all-features --no-deps --document-private-items
+	scripts/timed clippy nice $(CARGO) clippy --workspace --all-targets --all-features -- --deny warnings
+	RUSTDOCFLAGS="--deny warnings" scripts/timed rustdoc nice $(CARGO) doc --workspace --all-features --no-deps --document-private-items
 	$(CARGO_DENY) check licenses sources
 	$(VENV)/ruff format --check
 	$(VENV)/ruff check
@@ -72,36 +78,33 @@ lint: install $(CARGO_DENY)
 .cache/cargo-deny-%/bin/cargo-deny:
 	cargo install --quiet --locked --debug --root .cache/cargo-deny-$* cargo-deny@$*
 
-programs: sabotage
-	$(CARGO) build --release --workspace --bins
+libraries:
+	CARGO=$(CARGO) scripts/timed libraries scripts/libraries
 
-sabotage:
-	$(CARGO) build $(SABOTAGE) --bin holdfast --tests
-	mkdir -p .cache/bin
-	cp --remove-destination target/release/holdfast .cache/bin/holdfast-sabotage
-	rm target/release/holdfast
+release: libraries
+	scripts/timed release $(CARGO) build --release --workspace --bins
+
+sabotage: libraries
+	scripts/timed sabotage $(CARGO) build $(SABOTAGE) --workspace --bin holdfast --tests
 
 # The contract tests of the ledger and the store run against etcd and S3 too when they find them.
-test-rust: install
-	trap 'rm -f target/release/holdfast' EXIT; \
-		CARGO=$(CARGO) scripts/services scripts/rust-tests $(filter-out --workspace,$(SABOTAGE))
-	$(CARGO) test --release --workspace --doc --quiet
+test-rust: install release sabotage
+	CARGO=$(CARGO) scripts/timed rust $(ISOLATED) nice scripts/services scripts/rust-tests $(SABOTAGE)
+	nice $(CARGO) test --release --workspace --doc --quiet
 
-test-python: install sabotage
-	$(CARGO) build --release
-	$(PYTEST)
+# The three passes of pytest share the machine in proportion to their work, so that they end together.
+test-python: install release sabotage
+	$(call pytest,python,18)
 
 # The tests of SQL and of files once more, with assertions and overflow checks.
 test-assertions: install sabotage
-	HARNESS_BINARY=.cache/bin/holdfast-sabotage $(PYTEST) $(shell grep '^tests/' tests/with_assertions.txt)
+	HARNESS_BINARY=target/sabotage/release/holdfast $(call pytest,assertions,3) $(shell grep '^tests/' tests/with_assertions.txt)
 
 # The fault tests once more, with the reuse of results that is the product's default.
-test-reuse: install sabotage
-	$(CARGO) build --release
-	$(PYTEST) --with-reuse tests/faults
+test-reuse: install release sabotage
+	$(call pytest,reuse,7) --with-reuse tests/faults
 
 # The short form of the independent check. It makes network namespaces and loop devices.
-test-check: install
-	$(CARGO) build --release
+test-check: install release
 	$(AS_ROOT) rm -rf .cache/check
-	$(AS_ROOT) $(VENV)/python -m check local --seed 1 --seconds 90 --out .cache/check
+	scripts/timed check $(AS_ROOT) $(ISOLATED) $(VENV)/python -m check local --seed 1 --seconds 90 --out .cache/check

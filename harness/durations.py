@@ -18,29 +18,30 @@ RECORDS = CACHE / "times"
 LONG_SECONDS = 30
 
 
-def read(file: Path) -> dict[str, float]:
-    """Each line has the seconds, and then the name of a test or a unit."""
-    lines = (line.split(" ", 1) for line in file.read_text().splitlines())
-    return {name: float(seconds) for seconds, name in lines}
+def rows(file: Path) -> list[list[str]]:
+    return [line.split("\t") for line in file.read_text().splitlines()]
 
 
-def unit(test: str) -> str:
-    """Takes a test's id, to which pytest-xdist has appended `@` and its group, if it has one."""
-    _, at, group = test.rpartition("@")
-    return f"@{group}" if at and "]" not in group else test
+def unit(item: pytest.Item) -> str:
+    groups = sorted({mark.args[0] for mark in item.iter_markers("xdist_group")})
+    return f"group {'_'.join(groups)}" if groups else item.nodeid
 
 
 class Recorder:
+    """Writes a line for each test, with its seconds, its id and its unit."""
+
     def __init__(self, file: Path):
         self._file = file
-        self._seconds: dict[str, float] = {}
+        self._seconds: defaultdict[str, float] = defaultdict(float)
 
     def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
-        self._seconds[report.nodeid] = self._seconds.get(report.nodeid, 0) + report.duration
+        # The report of a process that has crashed has no properties.
+        name = dict(report.user_properties).get("unit", report.nodeid)
+        self._seconds[f"{report.nodeid}\t{name}"] += report.duration
 
     def pytest_sessionfinish(self) -> None:
         self._file.parent.mkdir(parents=True, exist_ok=True)
-        self._file.write_text("".join(f"{seconds:.2f} {test}\n" for test, seconds in self._seconds.items()))
+        self._file.write_text("".join(f"{seconds:.2f}\t{test}\n" for test, seconds in self._seconds.items()))
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -54,14 +55,16 @@ def pytest_configure(config: pytest.Config) -> None:
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    for item in items:
+        item.user_properties.append(("unit", unit(item)))
     if hasattr(config, "workerinput"):
-        seconds = read(LONG_UNITS)
-        items.sort(key=lambda item: -seconds.get(unit(item.nodeid), 0))
+        seconds = {name: int(taken) for taken, name in rows(LONG_UNITS)}
+        items.sort(key=lambda item: -seconds.get(unit(item), 0))
 
 
 if __name__ == "__main__":
     units: defaultdict[str, float] = defaultdict(float)
-    for test, taken in read(RECORDS / "main.txt").items():
-        units[unit(test)] += taken
-    long_units = sorted(((taken, name) for name, taken in units.items() if taken >= LONG_SECONDS), reverse=True)
-    LONG_UNITS.write_text("".join(f"{taken:.0f} {name}\n" for taken, name in long_units))
+    for taken, _, name in rows(RECORDS / "python.txt"):
+        units[name] += float(taken)
+    long_units = sorted(((total, name) for name, total in units.items() if total >= LONG_SECONDS), reverse=True)
+    LONG_UNITS.write_text("".join(f"{total:.0f}\t{name}\n" for total, name in long_units))

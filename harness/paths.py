@@ -15,7 +15,7 @@ ROOT = Path(__file__).resolve().parent.parent
 CACHE = ROOT / ".cache"
 DATA = Path(os.environ.get("HARNESS_DATA", CACHE / "data")).resolve()
 BINARY = Path(os.environ.get("HARNESS_BINARY", ROOT / "target/release/holdfast")).resolve()
-SABOTAGE_BINARY = Path(os.environ.get("HARNESS_SABOTAGE_BINARY", CACHE / "bin/holdfast-sabotage")).resolve()
+SABOTAGE_BINARY = Path(os.environ.get("HARNESS_SABOTAGE_BINARY", ROOT / "target/sabotage/release/holdfast")).resolve()
 
 
 def tool(name: str) -> str:

@@ -1,6 +1,7 @@
 """python -m harness.prepare: fetches and generates now what the tests would otherwise wait for on first use."""
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from . import go
 from .services import emulators, hive_metastore, iceberg_rest, oidc
@@ -17,7 +18,7 @@ STEPS = [
     emulators.install_azurite,
     emulators.install_moto,
     oidc.install,
-    lambda: [go.program(name) for name in go.MODULES],
+    *(partial(go.program, name) for name in go.MODULES),
     corpus_files,
     lambda: tpc.queries("tpch"),
     lambda: tpc.tables("tpch", 1),

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import resource
+import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -70,6 +71,8 @@ NO_REUSE_IN = {
     "test_under_load.py",
     "test_upgrade.py",
 }
+# The tests of an xdist_group run in turn. These groups would take too long, so each is cut into so many.
+PARTS_OF_GROUPS = {"rest-commits": 6, "shared_files": 2}
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -77,6 +80,10 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Function]) -> None:
+    for item in items:
+        group = item.get_closest_marker("xdist_group")
+        if parts := group and PARTS_OF_GROUPS.get(group.args[0]):
+            item.add_marker(pytest.mark.xdist_group(f"part{zlib.crc32(item.nodeid.encode()) % parts}"))
     if config.getoption("with_reuse"):
         # A `Load` repeats a few queries, so with reuse no fault would meet any work. The independent check has both.
         items[:] = [
@@ -160,10 +167,19 @@ def proxy(tmp_path: Path, s3: S3) -> Iterator[StoreProxy]:
         yield proxy
 
 
+@pytest.fixture(scope="session")
+def used_stores() -> list[str]:
+    return []
+
+
 @pytest.fixture
-def services(etcd: Etcd, s3: S3) -> dict:
+def services(etcd: Etcd, s3: S3, used_stores: list[str]) -> dict:
     """Options for a `Cluster` with a ledger and a store of its own, on the shared etcd and S3."""
-    return {"ledger": etcd.new_url(), "store": s3.new_url(), "env": s3.env}
+    # The last test's store goes only now, when its nodes are surely gone. Together the stores would fill a disk.
+    while used_stores:
+        s3.erase(used_stores.pop())
+    used_stores.append(s3.new_url())
+    return {"ledger": etcd.new_url(), "store": used_stores[0], "env": s3.env}
 
 
 @pytest.fixture

@@ -19,6 +19,7 @@ import botocore.exceptions
 
 from ..paths import tool
 from ..system.process import Process, free_port, wait_until
+from ..system.wire import Connections
 from .etcd import Member
 
 BUCKET = "holdfast"
@@ -129,6 +130,13 @@ class S3(_Seaweed):
     def new_url(self) -> str:
         """A prefix that nobody else uses, for --store or --tables."""
         return f"s3://{BUCKET}/{uuid.uuid4().hex[:12]}"
+
+    def erase(self, url: str) -> None:
+        """Deletes all below the URL, and gives deleted objects' disk space back if that is worth its seconds."""
+        request = functools.partial(Connections().request, timeout=120)
+        request("DELETE", self.filer_url, f"/buckets/{BUCKET}{urlsplit(url).path}/?recursive=true")
+        if sum(file.stat().st_size for file in self._folder.glob("volume-*/*.dat")) > 300 << 20:
+            request("GET", f"http://{self._address}:{self._master[0]}", "/vol/vacuum?garbageThreshold=0.5")
 
     def vend_credentials(self, endpoint: str) -> None:
         """From now on its catalog vends credentials, to be used at `endpoint`. Any earlier ones are void."""
