@@ -26,7 +26,7 @@ use holdfast_plan::graph::NodeIndex;
 use holdfast_plan::scan::ScanSpec;
 use holdfast_plan::split::{Split, Splits};
 use holdfast_plan::template::{Exec, Expr, Template};
-use holdfast_protocol::{Division, ErrorCode, Generation, Piece, QueryError, StageId};
+use holdfast_protocol::{Division, ErrorCode, Generation, Optimization, Piece, QueryError, StageId};
 use holdfast_scan::ScanExec;
 
 use super::barrier::BarrierExec;
@@ -142,7 +142,8 @@ impl Assembler {
         // Dynamic filters skip some of the rows that a join or a top-k in this same task would drop. That would leave
         // parts of groups, so groupings are taken over first: no filter passes a stand-in.
         let plan = take_over(plan.transform_down(fuse_aggregates).data()?, &[aggregate::stand_in])?;
-        let plan = match plan.exists(|operator| Ok(has_unsound_dynamic_filter(operator)))? {
+        let is_disabled = !Optimization::DynamicFilter.is_enabled();
+        let plan = match is_disabled || plan.exists(|operator| Ok(has_unsound_dynamic_filter(operator)))? {
             true => plan,
             false => FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?,
         };

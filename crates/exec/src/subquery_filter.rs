@@ -12,6 +12,7 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExec;
 use holdfast_plan::template::{Exec, Expr};
+use holdfast_protocol::Optimization;
 use holdfast_scan::ScanExec;
 
 use crate::stand_in::with_inputs;
@@ -19,7 +20,9 @@ use crate::stand_in::with_inputs;
 /// The filter stays, for its projection.
 pub fn push_into_scan(operator: Exec) -> Result<Exec> {
     let Some(filter) = operator.downcast_ref::<FilterExec>() else { return Ok(operator) };
-    let Some(scan) = filter.input().downcast_ref::<ScanExec>() else { return Ok(operator) };
+    let Some(scan) = filter.input().downcast_ref::<ScanExec>().filter(|_| Optimization::SubqueryFilter.fires()) else {
+        return Ok(operator);
+    };
     let (mut scan, schema) = (scan.clone(), scan.schema());
     // A conjunct may rely on those before it not to fail.
     for conjunct in split_conjunction(filter.predicate()).into_iter().take_while(|it| !is_volatile(it)) {

@@ -15,6 +15,7 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::StreamExt;
 use holdfast_plan::graph::TopRows;
 use holdfast_plan::template::Exec;
+use holdfast_protocol::Optimization;
 use holdfast_shuffle::hash_rows;
 
 use super::aggregate::keys::{self, Keys};
@@ -90,6 +91,7 @@ impl Sieve {
             passes[*row as usize] = self.passes(group, word);
         }
         let passed = filter_record_batch(batch, &BooleanArray::from(passes))?;
+        Optimization::PartialTopN.record((passed.num_rows() < batch.num_rows()).into());
         self.counts = (self.counts.0 + batch.num_rows(), self.counts.1 + passed.num_rows());
         Ok(passed)
     }

@@ -16,8 +16,8 @@ use holdfast_exec::{Batches, Input, SharedBuilds, TaskEnv, TaskPlan, build_task}
 use holdfast_partials::Cache;
 use holdfast_planner::{Fleet, PlannerSettings, advance, plan};
 use holdfast_protocol::{
-    Attempt, AttemptId, Class, Column, Durability, Epoch, ErrorCode, Generation, Launch, Piece, QueryContext,
-    QueryError, Read, Repeatability, Saving, Sink, Stage, StageId, StageSizes, TaskId, TaskMetrics,
+    Attempt, AttemptId, Class, Column, Durability, Epoch, ErrorCode, Generation, Launch, OptimizationScope, Piece,
+    QueryContext, QueryError, Read, Repeatability, Saving, Sink, Stage, StageId, StageSizes, TaskId, TaskMetrics,
 };
 use holdfast_scan::ScanReader;
 use holdfast_shuffle::{Route, Routed, hash_rows};
@@ -227,7 +227,8 @@ async fn run_task(launch: Launch, inputs: Vec<Arc<dyn Input>>, env: TaskEnv) -> 
     let partitions = if let Sink::Shuffle { partitions } = launch.sink { partitions } else { 1 };
     let mut output = vec![Vec::new(); partitions as usize];
     let TaskPlan { mut batches, metrics, .. } = build_task(&launch, inputs, &env)?;
-    while let Some(Routed { batch, route }) = batches.try_next().await? {
+    let optimizations = OptimizationScope::without(launch.context.disabled_optimizations);
+    while let Some(Routed { batch, route }) = optimizations.around(batches.try_next()).await? {
         match route {
             Route::Partition(partition) => output[partition as usize].push(batch),
             Route::PerRow(partitions) => {

@@ -2,6 +2,7 @@
 
 use datafusion::arrow::compute::SortOptions;
 use datafusion::common::JoinType;
+use holdfast_protocol::Optimizations;
 use holdfast_tables::clustering::Clustering;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,8 @@ pub struct Graph {
     pub write: Option<WriteSpec>,
     /// Whether its tasks may use the work of other queries, and keep their own for later ones.
     pub may_reuse: bool,
+    /// Those that the query runs without.
+    pub disabled_optimizations: Optimizations,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -83,13 +83,16 @@ pub fn effort(sizes: &StageSizes) -> Option<String> {
     Some(format!("{line}, price {:.6}]", price_billionths as f64 / 1e9))
 }
 
-/// A table of the operators that a stage's tasks really ran, which may be more or fewer than were planned.
+/// A table of the operators that a stage's tasks really ran, which may be more or fewer than were planned. Then
+/// the optimizations that acted.
 pub fn by_operator(sizes: &StageSizes) -> Vec<String> {
     let line = |OperatorProfile { name, rows, time_us, peak_memory_bytes }: &OperatorProfile| {
         let (ms, memory) = (*time_us as f64 / 1e3, human_readable_size(*peak_memory_bytes as usize));
         format!("  | {rows:>12} rows {ms:>10.1} ms {memory:>10}  {name}")
     };
-    sizes.effort.operators.iter().rev().map(line).collect()
+    let counts = sizes.effort.optimizations.iter().map(|(name, times)| format!("{name} {times}")).join(", ");
+    let optimizations = (!counts.is_empty()).then(|| format!("  Optimizations: {counts}"));
+    sizes.effort.operators.iter().rev().map(line).chain(optimizations).collect()
 }
 
 /// The last stage first, as the root of a plan comes first.

@@ -23,7 +23,8 @@ use holdfast_plan::body::text_schema;
 use holdfast_plan::graph::Graph;
 use holdfast_plan::write::count_schema;
 use holdfast_protocol::{
-    Access, Change, Column, ErrorCode, Forecast, PlanStep, QueryContext, QueryError, Stage, StageSizes, codec,
+    Access, Change, Column, ErrorCode, Forecast, Optimization, OptimizationScope, PlanStep, QueryContext, QueryError,
+    Stage, StageSizes, codec,
 };
 use holdfast_sql::{Capacity, Mode, Pinned, Tables};
 
@@ -93,12 +94,27 @@ pub async fn plan_pinned(
     fleet: Fleet,
     kept: &dyn Survey,
 ) -> Result<Planned, QueryError> {
+    let planning = Box::pin(plan_in_scope(pinned, tables, context, settings, fleet, kept));
+    OptimizationScope::without(context.disabled_optimizations).around(planning).await
+}
+
+async fn plan_in_scope(
+    pinned: Pinned,
+    tables: &dyn Tables,
+    context: &QueryContext,
+    settings: &PlannerSettings,
+    fleet: Fleet,
+    kept: &dyn Survey,
+) -> Result<Planned, QueryError> {
     let capacity = Capacity { slots: NonZero::new(fleet.slots), task_bytes: settings.partition_bytes };
     let analyzed = holdfast_sql::analyze_pinned(pinned, tables, capacity).await?;
     let (mut graph, schema) = lower::lower(&analyzed, settings)
         .await
         .map_err(|error| analyzed.access.conceal(holdfast_functions::classify(&error)))?;
-    if let Some(scope) = &context.reuse_scope {
+    graph.disabled_optimizations = context.disabled_optimizations;
+    if let Some(scope) = &context.reuse_scope
+        && Optimization::PartialResultReuse.is_enabled()
+    {
         graph.reusable = reuse::find(&graph, scope);
     }
     let sizing = Sizing::new(settings, fleet).for_tables_of(&graph);
@@ -163,7 +179,8 @@ pub fn advance(
     let mut progress: Progress =
         if progress.is_empty() { Progress::default() } else { codec::decode(progress).map_err(unreadable)? };
     progress.learn(finished);
-    sendable(stages::step(&graph, progress, Sizing::new(settings, fleet).for_tables_of(&graph)))
+    let sizing = Sizing::new(settings, fleet).for_tables_of(&graph);
+    sendable(OptimizationScope::without(graph.disabled_optimizations).run(|| stages::step(&graph, progress, sizing)))
 }
 
 /// A task travels in one message, with its stage's body.

@@ -14,6 +14,7 @@ mod limits;
 mod lock;
 mod log;
 mod message;
+mod optimization;
 mod output;
 mod profile;
 mod query;
@@ -38,6 +39,7 @@ pub use message::{
     Envelope, Failure, Hold, Holder, Holding, Launch, Load, Miss, MissReason, OutputLocation, Risk, Saving,
     ShuffleLocations, ToCoordinator, ToWorker, WorkerInfo,
 };
+pub use optimization::{Optimization, OptimizationCounts, OptimizationScope, Optimizations};
 pub use output::{Bundled, Generation, Listing, Output, Pages, Save, TaskMetrics};
 pub use profile::{
     AttemptEnd, AttemptSpan, Mark, MarkKind, OperatorProfile, Profile, QueryStats, StageProfile, Wait, Waits,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, OperatorProfile, Piece, Usage, work_us};
+use crate::{AttemptId, OperatorProfile, OptimizationCounts, Piece, Usage, work_us};
 
 /// An output's place in a *bundle*, which is one object of the store with several outputs of one query and worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,6 +174,7 @@ pub struct Output {
     pub bundled: Option<Bundled>,
     pub metrics: TaskMetrics,
     pub operators: Vec<OperatorProfile>,
+    pub optimizations: OptimizationCounts,
     /// As in its launch.
     pub unlogged_usage: Vec<Usage>,
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, NodeId, Piece, Repeatability, StageId, TaskMetrics};
+use crate::{AttemptId, NodeId, OptimizationCounts, Piece, Repeatability, StageId, TaskMetrics};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryStats {
@@ -112,6 +112,9 @@ pub struct StageProfile {
     pub finished_ms: Option<u64>,
     /// Of the first winner of each task too, in the order in which rows pass through them.
     pub operators: Vec<OperatorProfile>,
+    /// Those that shaped the stage, and those that acted in the first winner of each task.
+    #[serde(default)]
+    pub optimizations: OptimizationCounts,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -69,6 +69,8 @@ pub struct QueryContext {
     pub reuse_scope: Option<Bytes>,
     /// That of its first owner.
     pub timeline: crate::Timeline,
+    /// Those that it runs without.
+    pub disabled_optimizations: crate::Optimizations,
 }
 
 impl Default for QueryContext {
@@ -86,6 +88,7 @@ impl Default for QueryContext {
             limits: Limits::default(),
             reuse_scope: None,
             timeline: Default::default(),
+            disabled_optimizations: Default::default(),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Division, OperatorProfile, StageId, TaskMetrics};
+use crate::{Division, OperatorProfile, OptimizationCounts, StageId, TaskMetrics};
 
 /// What two attempts of a task have in common, given the same inputs in any order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,6 +65,8 @@ pub struct Stage {
     pub sink: Sink,
     /// Whether each output is saved before it is reported, because what it was made from may not last.
     pub always_saved: bool,
+    /// Those that planning has applied, for the profile.
+    pub optimizations: OptimizationCounts,
 }
 
 /// A scan whose stage has to wait for others, as the planner expects to cut it. It only says what is worth fetching early,
@@ -142,4 +144,6 @@ pub struct Effort {
     /// The planner keeps the sizes of every query in the ledger. These it turns into text at once, or does not need.
     #[serde(skip)]
     pub operators: Vec<OperatorProfile>,
+    #[serde(skip)]
+    pub optimizations: OptimizationCounts,
 }

@@ -12,6 +12,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use holdfast_plan::split::Split;
+use holdfast_protocol::Optimization;
 use holdfast_sharing::{Priority, Shares};
 use holdfast_tables::error::{external, internal};
 use holdfast_tables::file::Format;
@@ -140,11 +141,12 @@ impl Scan {
         let keep = keep(&self.strategist.pruner)
             .into_iter()
             .zip(keep(&Pruner::new(&self.read, &self.dynamic)))
-            .map(|(a, b)| a && b);
+            .map(|(a, b)| (a && b) || !Optimization::RowGroupPruning.is_enabled());
         let in_split =
             file.footer.row_groups.iter().zip(keep).filter(|(group, _)| split.holds_row_group_at(group.offset));
         let (kept, pruned): (Vec<_>, Vec<_>) = in_split.partition(|(_, keep)| *keep);
         self.pruned_row_groups.add(pruned.len());
+        Optimization::RowGroupPruning.record(pruned.len());
         kept.into_iter().map(|(row_group, _)| (file.clone(), *row_group)).collect()
     }
 

@@ -3,12 +3,14 @@
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::physical_plan::filter::batch_filter;
+use holdfast_protocol::Optimization;
 use holdfast_tables::schema::{TableColumn, schema_of};
 
 use crate::ScanExec;
 
 /// A row for each of the scan's splits that passes its filters.
 pub fn read(exec: &ScanExec) -> Result<RecordBatch> {
+    Optimization::SummaryRows.record(exec.splits.len());
     let values = |column: &TableColumn| {
         let of_splits =
             exec.splits.iter().map(|split| split.file.constant(column).cloned()).collect::<Option<Vec<_>>>();

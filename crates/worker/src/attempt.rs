@@ -18,7 +18,7 @@ use holdfast_functions::escaped_text::shown;
 use holdfast_net::Listener;
 use holdfast_plan::write::{WriteSpec, WrittenFile};
 use holdfast_protocol::{
-    ErrorCode, Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics,
+    ErrorCode, Failure, Launch, NodeId, OptimizationScope, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics,
 };
 use holdfast_retry::SilentPeers;
 use holdfast_scan::{DiskCache, ScanReader, ScanSettings, Stash};
@@ -190,7 +190,9 @@ impl Runner {
     pub async fn run(&self, job: Job) -> Result<Finished, Failure> {
         let (pool, query, saving) = (job.pool.clone(), job.query.clone(), job.launch.saving);
         let (started, ticket) = (Instant::now(), job.ticket.clone());
-        let mut finished = supervise(self.execute(job), &pool).await?;
+        let optimizations = OptimizationScope::without(job.launch.context.disabled_optimizations);
+        let mut finished = supervise(optimizations.around(self.execute(job)), &pool).await?;
+        finished.report.optimizations = optimizations.take_counts();
         if let (Some(held), Saving::BeforeReport) = (&finished.held, saving)
             && self.save_failed_at.lock().is_none_or(|at| at.elapsed() > SAVE_NO_MORE_FOR)
         {
@@ -372,6 +374,7 @@ fn report(launch: &Launch, rows: u64) -> Output {
         bundled: None,
         metrics: TaskMetrics::default(),
         operators: Vec::new(),
+        optimizations: Default::default(),
         unlogged_usage: launch.unlogged_usage.clone(),
     }
 }

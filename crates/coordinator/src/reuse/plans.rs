@@ -50,6 +50,7 @@ impl QueryService {
         fleet: Fleet,
     ) -> Result<(Planned, Option<NewPlan>), QueryError> {
         let finish = |PlanKey { parts, snapshots }| {
+            let parts = parts.part("disabled-optimizations", context.disabled_optimizations);
             (parts.part("scope", &context.reuse_scope).part("fleet", fleet).build(), snapshots)
         };
         let key = pinned.plan_key(sql).map(finish);

@@ -60,6 +60,7 @@ impl QueryService {
             // Planning may narrow it.
             reuse_scope: self.settings.reuse_scope(&request.user, &Access::default()).filter(|_| reuse != Some(false)),
             timeline: self.ledger.timeline()?,
+            disabled_optimizations: request.submission.disabled_optimizations.parse()?,
         });
         let planning = |seat: Arc<Seat>| {
             let (service, request) = (self.clone(), request.clone());

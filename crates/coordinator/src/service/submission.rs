@@ -21,6 +21,9 @@ pub struct Submission {
     pub time_zone: Option<String>,
     /// With `false`, it neither uses the work of other queries nor leaves any for them.
     pub reuse: Option<bool>,
+    /// As the session property of this name. See [`holdfast_protocol::Optimizations`].
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub disabled_optimizations: String,
     /// That of a client of Trino's. It matters only to planning, so the ledger does not keep it.
     pub language: Option<String>,
     /// By the names of the session properties.

@@ -4,7 +4,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method};
 use holdfast_net::{ApiError, Sender};
-use holdfast_protocol::{Class, ErrorCode, QueryError, Timeline};
+use holdfast_protocol::{Class, ErrorCode, Optimizations, QueryError, Timeline};
 use holdfast_sql::statement;
 use holdfast_sql::statement::guards::Guards;
 use holdfast_sql::statement::properties::{self, Ignored};
@@ -144,6 +144,9 @@ fn apply(name: &str, value: &str, submission: &mut Submission) -> Result<Option<
         ("query_class", _) => return Err(bad("query_class is 'adhoc' or 'dashboard'")),
         ("page_rows", _) => submission.page_rows = Some(value.parse().map_err(|_| bad("page_rows is a number"))?),
         ("reuse", _) => submission.reuse = Some(parse_reuse(value)?),
+        ("disabled_optimizations", _) => {
+            submission.disabled_optimizations = value.parse::<Optimizations>().map(|_| value.to_owned())?
+        }
         (TIME_ZONE, _) => submission.time_zone = Some(parse_zone(value)?.to_string()),
         _ if is_limit(name, value)? => drop(submission.limits.insert(name.to_owned(), value.to_owned())),
         (transaction::PROPERTY, _) => {}

@@ -11,6 +11,7 @@ use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use holdfast_functions::aggregate::{GroupCounts, group_extremes};
+use holdfast_protocol::Optimization;
 
 use super::keys::{self, Keys};
 
@@ -137,9 +138,9 @@ impl Grouping {
         let returned = self.groups.iter().filter(|group| **group < known).count() as f64 / self.groups.len() as f64;
         if groups as f64 <= 0.7 * self.rows as f64 {
             // Equal keys come in runs, as those of a sorted file do, and a small table merges them just as well.
-            return returned < 0.01;
+            return returned < 0.01 && Optimization::PartialAggregateFlush.fires();
         }
-        self.given_up = groups >= TRIAL_GROUPS && returned < 0.15;
+        self.given_up = groups >= TRIAL_GROUPS && returned < 0.15 && Optimization::PartialAggregateBypass.fires();
         self.given_up
     }
 

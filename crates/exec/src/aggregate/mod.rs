@@ -19,6 +19,7 @@ use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::{ExecutionPlan, collect};
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::template::{Exec, Expr};
+use holdfast_protocol::Optimization;
 
 use super::batches::{Batches, coalesced, sliced};
 use super::spill;
@@ -113,6 +114,7 @@ impl Run {
         if self.grouping.groups() >= self.enough_groups
             && let Some(rows) = self.grouping.drain()?
         {
+            Optimization::DistinctLimit.record(1);
             return Ok((self.batches(rows.slice(0, self.enough_groups))?, None));
         }
         let batch = self.input.try_next().await?;

@@ -23,6 +23,7 @@ use datafusion::physical_plan::joins::NestedLoopJoinExec;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::template::{Exec, Expr};
+use holdfast_protocol::Optimization;
 use itertools::Itertools;
 
 use crate::batches::{Batches, coalesced};
@@ -53,7 +54,7 @@ struct Band {
 }
 
 pub fn stand_in(operator: &Exec) -> Option<Run> {
-    let band = Arc::new(Band::of(operator)?);
+    let band = Arc::new(Band::of(operator).filter(|_| Optimization::BandJoin.fires())?);
     Some(Arc::new(move |operator, context| {
         Ok(stream::once(start(Arc::clone(&band), Arc::clone(operator), context)).try_flatten().boxed())
     }))

@@ -25,7 +25,7 @@ use holdfast_plan::graph::NodeIndex;
 use holdfast_plan::reuse::{LEAST_WORK, Reusable};
 use holdfast_plan::split::Split;
 use holdfast_plan::template::Exec;
-use holdfast_protocol::ReuseKey;
+use holdfast_protocol::{Optimization, ReuseKey};
 use holdfast_scan::ScanExec;
 use parking_lot::Mutex;
 
@@ -66,6 +66,7 @@ impl Assembler {
         let looks_up = *found_none_at_us != Some(self.accepted_at_us) && lookup.work >= LEAST_WORK / 2;
         let found = if looks_up { self.env.partials.find(&lookup).await } else { vec![] };
         let hits = lookup.verify(found);
+        Optimization::PartialResultReuse.record(hits.len());
         let mut missing = Vec::from_iter(splits.iter().flat_map(Split::extents).zip(lookup.extents).map(Some));
         for hit in &hits {
             hit.positions.iter().for_each(|position| missing[*position as usize] = None);

@@ -16,6 +16,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use holdfast_plan::body::{KeyFilter, KeySource, LeftKey, Operator, Port};
 use holdfast_plan::graph::NodeIndex;
 use holdfast_plan::template::{Exec, Expr};
+use holdfast_protocol::Optimization;
 use holdfast_scan::ScanExec;
 
 use self::key_set::{KeySet, MayMatch};
@@ -77,7 +78,7 @@ pub fn not_null(input: Exec, column: usize) -> Result<Exec> {
 
 fn matching(input: Exec, filter: &KeyFilter, set: Arc<KeySet>) -> Result<Exec> {
     let &KeyFilter { column, nulls_match, distinct: values, is_optional, .. } = filter;
-    if set.distinct() == 0 && !nulls_match {
+    if set.distinct() == 0 && !nulls_match && Optimization::RuntimeFilter.fires() {
         return Ok(Arc::new(EmptyExec::new(input.schema())));
     }
     let ends = input.downcast_ref::<ScanExec>().and_then(|scan| scan.estimate(column).ends);
@@ -85,7 +86,7 @@ fn matching(input: Exec, filter: &KeyFilter, set: Arc<KeySet>) -> Result<Exec> {
     let (runs, coverage, keys) = overlap.map_or((Vec::new(), 1., None), |it| (it.runs, it.coverage, it.keys));
     // A year's days are more than the days of a table of five years that has one a week, but they rule out four of them.
     let share = coverage.min(keys.unwrap_or(set.distinct()) as f64 / values.max(1) as f64);
-    if is_optional && share > MAX_SELECTIVITY {
+    if (is_optional && share > MAX_SELECTIVITY) || !Optimization::RuntimeFilter.fires() {
         return Ok(input);
     }
     // This prunes row groups and pages. It passes all that the test does, so it is no matter how far it is applied.

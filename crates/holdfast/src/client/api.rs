@@ -43,6 +43,8 @@ pub struct Submission {
     pub schema: Option<String>,
     pub time_zone: Option<String>,
     pub reuse: Option<bool>,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub disabled_optimizations: String,
     pub limits: BTreeMap<String, String>,
 }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::bail;
 use holdfast_coordinator::{is_limit, parse_reuse, parse_zone};
-use holdfast_protocol::QueryId;
+use holdfast_protocol::{Optimizations, QueryId};
 use holdfast_sql::statement::properties::{self, Ignored};
 use holdfast_sql::statement::session::{
     Command, Session, TIME_ZONE, check_in_transaction, interpret, may_concern_session,
@@ -69,6 +69,9 @@ impl State {
                     bail!("query_class is 'adhoc' or 'dashboard', and page_rows a number")
                 }
                 ("reuse", _) => current.reuse = Some(parse_reuse(&value)?),
+                ("disabled_optimizations", _) => {
+                    current.disabled_optimizations = value.parse::<Optimizations>().map(|_| value)?
+                }
                 (TIME_ZONE, _) => current.time_zone = Some(parse_zone(&value)?.to_string()),
                 _ if is_limit(&name, &value)? => _ = current.limits.insert(name, value),
                 _ => match properties::ignore(&name, &value)? {
@@ -81,6 +84,7 @@ impl State {
                 "query_class" => current.class = initial.class.clone(),
                 "page_rows" => current.page_rows = initial.page_rows,
                 "reuse" => current.reuse = initial.reuse,
+                "disabled_optimizations" => current.disabled_optimizations.clear(),
                 TIME_ZONE => current.time_zone = initial.time_zone.clone(),
                 _ => _ = current.limits.remove(&name),
             },
@@ -103,6 +107,7 @@ impl Session for State {
             "query_class" => Some(self.current.class.clone()),
             "page_rows" => self.current.page_rows.map(|rows| rows.to_string()),
             "reuse" => self.current.reuse.map(|reuse| reuse.to_string()),
+            "disabled_optimizations" => Some(self.current.disabled_optimizations.clone()),
             TIME_ZONE => self.current.time_zone.clone(),
             _ => self.current.limits.get(name).cloned(),
         }

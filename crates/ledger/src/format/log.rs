@@ -193,7 +193,19 @@ message!(QueryContext for live::QueryContext {
     limits: Limits = (message, required, tag = "10"),
     reuse_scope: Option<Bytes> = (bytes = "bytes", optional, tag = "40"),
     timeline: u32 = (uint32, tag = "41"),
+    disabled_optimizations: Vec<String> = (string, repeated, tag = "42"),
 });
+
+/// By their names. One that this version lacks cannot act anyway.
+impl Field<Vec<String>> for live::Optimizations {
+    fn store(&self) -> Vec<String> {
+        self.iter().map(|it| it.name().to_owned()).collect()
+    }
+
+    fn load(names: Vec<String>) -> Result<Self, LedgerError> {
+        Ok(names.iter().filter_map(|name| live::Optimization::named(name)).collect())
+    }
+}
 
 message!(Limits for live::Limits {
     run_ms: Option<u64> = (uint64, optional, tag = "1"),

@@ -30,7 +30,7 @@ macro_rules! stored_as_they_are {
     )*};
 }
 
-stored_as_they_are!(bool, u32, u64, i64, String, Bytes);
+stored_as_they_are!(bool, u32, u64, i64, String, Bytes, holdfast_protocol::OptimizationCounts);
 
 impl<S, T: Field<S>> Field<Vec<S>> for Vec<T> {
     fn store(&self) -> Vec<S> {

@@ -1,5 +1,6 @@
 //! The stored forms of stages and their outputs.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -27,6 +28,7 @@ message!(Stage for live::Stage {
     sink: Sink = (message, required, tag = "7"),
     scan_bytes: u64 = (uint64, tag = "8"),
     always_saved: bool = (bool, tag = "20"),
+    optimizations: BTreeMap<String, u64> = (btree_map = "string, uint64", tag = "21"),
 });
 
 enumeration!(live::Repeatability { Exact = 1, Equivalent = 2, Volatile = 3, } unknown: Volatile);
@@ -110,6 +112,7 @@ message!(Output for live::Output {
     piece: Option<u32> = (uint32, optional, tag = "14"),
     bundled: Option<Bundled> = (message, optional, tag = "24"),
     unlogged_usage: Vec<super::log::Usage> = (message, repeated, tag = "51"),
+    optimizations: BTreeMap<String, u64> = (btree_map = "string, uint64", tag = "52"),
 });
 
 message!(Bundled for live::Bundled {

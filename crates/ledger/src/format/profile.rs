@@ -1,5 +1,7 @@
 //! The stored forms of statistics and profiles.
 
+use std::collections::BTreeMap;
+
 use holdfast_protocol as live;
 
 use super::Format;
@@ -68,6 +70,7 @@ message!(StageProfile for live::StageProfile {
     started_ms: Option<u64> = (uint64, optional, tag = "12"),
     finished_ms: Option<u64> = (uint64, optional, tag = "13"),
     operators: Vec<OperatorProfile> = (message, repeated, tag = "15"),
+    optimizations: BTreeMap<String, u64> = (btree_map = "string, uint64", tag = "16"),
 });
 
 message!(OperatorProfile for live::OperatorProfile {

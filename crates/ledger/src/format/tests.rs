@@ -82,6 +82,7 @@ fn accepted() -> Record {
         schema: "sales".into(),
         time_zone: "Asia/Kolkata".into(),
         reuse_scope: None,
+        disabled_optimizations: Default::default(),
         timeline: Default::default(),
     };
     record(Entry::Accepted(Arc::new(Acceptance {
@@ -120,7 +121,18 @@ fn records_read_as_they_were_written() {
             Task::default(),
         ];
         let (id, label, body, inputs) = (StageId(6), "scan".into(), "body".into(), vec![StageId(7)]);
-        Arc::new(Stage { id, label, body, inputs, tasks, scan_bytes: 0, repeatability, sink, always_saved: false })
+        Arc::new(Stage {
+            id,
+            label,
+            body,
+            inputs,
+            tasks,
+            scan_bytes: 0,
+            repeatability,
+            sink,
+            always_saved: false,
+            optimizations: Default::default(),
+        })
     };
     let stages = vec![
         stage(Repeatability::Exact, Sink::Shuffle { partitions: 8 }),
@@ -144,6 +156,7 @@ fn records_read_as_they_were_written() {
         bundled: None,
         metrics: metrics(),
         operators: Vec::new(),
+        optimizations: Default::default(),
         unlogged_usage: Vec::new(),
     };
     check("accepted", accepted());
@@ -279,6 +292,7 @@ fn a_profile_reads_as_it_was_written() {
         started_ms: Some(0),
         finished_ms: Some(9),
         operators: Vec::new(),
+        optimizations: Default::default(),
     };
     let span =
         |end| AttemptSpan { piece: None, id: attempt(), worker: node(), rerun: true, started_ms: 1, ended_ms: 2, end };
@@ -330,10 +344,13 @@ fn the_account_of_a_querys_time_reads_as_it_was_written() {
         started_ms: None,
         finished_ms: None,
         operators: Vec::new(),
+        optimizations: Default::default(),
     };
     let operators = vec![OperatorProfile { name: "Sort".into(), rows: 1, time_us: 2, peak_memory_bytes: 3 }];
     let stages = vec![StageProfile { operators, ..stage.clone() }];
     check("profile-with-operators", Profile { stages, ..Profile::default() });
+    let stages = vec![StageProfile { optimizations: [("band_join".into(), 2)].into(), ..stage.clone() }];
+    check("profile-with-optimizations", Profile { stages, ..Profile::default() });
     check("profile-with-all-waits", Profile { waits, stages: vec![stage], ..Profile::default() });
 }
 

@@ -28,7 +28,7 @@ use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use holdfast_plan::files::MostListedFiles;
 use holdfast_plan::graph::{Graph, Kind, Node, NodeIndex, Origin, Shrink, TopRows};
 use holdfast_plan::template::{Encoded, EncodedSchema, Exec, Expr, Template};
-use holdfast_protocol::{Column, codec};
+use holdfast_protocol::{Column, Optimization, codec};
 use holdfast_sql::{Analyzed, Mode};
 use itertools::Itertools;
 use xxhash_rust::xxh3::Xxh3;
@@ -40,8 +40,9 @@ const MAX_DEPTH: usize = 400;
 
 /// Gives the graph and the schema of the query's rows.
 pub async fn lower(analyzed: &Analyzed, settings: &PlannerSettings) -> Result<(Graph, SchemaRef)> {
-    let (graph, schema) = lower_listing(analyzed, MostListedFiles(settings.listed_files)).await?;
-    let more_files = settings.listed_files.saturating_mul(listing::MORE_FILES);
+    let listed_files = if Optimization::ManifestsOnWorkers.is_enabled() { settings.listed_files } else { u64::MAX };
+    let (graph, schema) = lower_listing(analyzed, MostListedFiles(listed_files)).await?;
+    let more_files = listed_files.saturating_mul(listing::MORE_FILES);
     if listing::would_save_a_shuffle(&graph, more_files, settings.broadcast_bytes) {
         return lower_listing(analyzed, MostListedFiles(more_files)).await;
     }
@@ -68,6 +69,7 @@ async fn lower_listing(analyzed: &Analyzed, most: MostListedFiles) -> Result<(Gr
             explain,
             write,
             may_reuse: analyzed.may_reuse,
+            disabled_optimizations: Default::default(),
         },
         schema,
     ))

@@ -22,6 +22,7 @@ use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
 use holdfast_plan::graph::{Kind, NodeIndex, Origin, Scan, ScanColumn, Shrink, SortKey};
 use holdfast_plan::scan::{ScanFacts, TableScanExec};
 use holdfast_plan::template::{EncodedSchema, Exec};
+use holdfast_protocol::Optimization;
 use holdfast_sql::SharedScanExec;
 
 use super::columns::{column_index, columns_of};
@@ -40,9 +41,9 @@ impl Lowering {
             return self.mention(mention);
         }
         let keeps_order = operator.is::<ProjectionExec>() || operator.is::<FilterExec>();
-        self.tops.extend(top_rows::under(operator));
+        self.tops.extend(top_rows::under(operator).filter(|_| Optimization::PartialTopN.is_enabled()));
         let top = self.tops.pop_if(|(window, _)| Arc::ptr_eq(window, operator));
-        self.limited.extend(distinct_limit::under(operator));
+        self.limited.extend(distinct_limit::under(operator).filter(|_| Optimization::DistinctLimit.is_enabled()));
         let limited = self.limited.pop_if(|(partial, _)| Arc::ptr_eq(partial, operator));
         let mut inputs = self.lower_inputs(operator, if keeps_order { position } else { Position::Inner })?;
         if only_renames(operator) {

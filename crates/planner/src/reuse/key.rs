@@ -42,7 +42,8 @@ impl<'a> Keys<'a> {
         filters.iter_mut().for_each(|filter| *filter = without_thresholds(filter, &scan.spec, &mut comparisons));
         filters.retain(|_| !is_left_out("filters"));
         let spec = of_spec(&scan.spec.clone().with_filters(&filters).ok()?)?;
-        let mut key = spec.part("scope", self.scope).build();
+        let mut key =
+            spec.part("scope", self.scope).part("disabled-optimizations", self.graph.disabled_optimizations).build();
         for pair in path.windows(2) {
             key = self.of_operator(pair[1], Some((pair[0], key)))?;
         }

@@ -9,6 +9,7 @@ use std::rc::Rc;
 
 use holdfast_plan::body::{Action, JoinDistribution, LeftKey, Operator, Port, SplitSource};
 use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin};
+use holdfast_protocol::Optimization;
 
 use super::fragment::{Fragment, Partitioning, PortKind};
 use super::join::{LEFT, RIGHT};
@@ -54,11 +55,12 @@ impl<'a> Walk<'a> {
     /// The node's rows with those that are equal in `keys` in one task, if that takes no shuffle.
     pub(super) fn colocated_group(&mut self, index: NodeIndex, keys: &[usize]) -> Decided<Option<Fragment>> {
         let descent = keys.iter().find_map(|key| self.descent(index, *key, true, &mut Descents::new()));
-        descent.map_or(Ok(None), |descent| self.align(&descent, true))
+        descent.filter(|_| Optimization::Colocation.is_enabled()).map_or(Ok(None), |descent| self.align(&descent, true))
     }
 
     pub(super) fn colocated_join(&mut self, index: NodeIndex, join: &'a Join) -> Decided<Option<Fragment>> {
         let descent = join.keys.iter().find_map(|pair| self.both(index, join, *pair, true, &mut Descents::new()));
+        let descent = descent.filter(|_| Optimization::Colocation.is_enabled());
         if let Some(fragment) = descent.map_or(Ok(None), |descent| self.align(&descent, false))? {
             return Ok(Some(fragment));
         }
@@ -77,7 +79,8 @@ impl<'a> Walk<'a> {
         bytes: u64,
     ) -> Option<(usize, Vec<RangeTask>)> {
         join.keys.iter().find_map(|pair| {
-            let descent = self.right_alone(index, join, *pair)?;
+            let descent =
+                self.right_alone(index, join, *pair).filter(|_| Optimization::RangePartitionedJoin.is_enabled())?;
             let range_tasks = key_ranges::assign(&self.members(&descent, descent.values.clone()), bytes, self.sizing)?;
             self.sizing.enough_partitions(range_tasks.len() as u32, bytes).then_some((pair[LEFT], range_tasks))
         })

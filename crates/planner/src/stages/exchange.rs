@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::fragment::{Fragment, HashKeys, Partitioning, PortKind};
 use super::progress::{Layout, Materialized};
-use super::{Decided, Sizing, Waiting, Walk};
+use super::{Decided, Sizing, Waiting, Walk, optimizations};
 use crate::explain::Account;
 
 impl Walk<'_> {
@@ -233,6 +233,7 @@ impl Walk<'_> {
             sink,
             // Every task of the scan rests on these splits, and their manifests may expire while it runs.
             always_saved: matches!(body.routing, Routing::Splits),
+            optimizations: optimizations::of_stage(self.graph, &body, &fragment.partitioning),
         });
         self.progress.stages += 1;
         if self.graph.explain {

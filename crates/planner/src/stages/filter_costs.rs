@@ -4,6 +4,7 @@
 //! one that pays on 64 workers may not on 2,500. Costs are counted in bytes sent between workers. The constants come from
 //! journal/large-runtime-filters.md.
 
+use holdfast_protocol::Optimization;
 use serde::{Deserialize, Serialize};
 
 use super::Sizing;
@@ -52,7 +53,8 @@ pub(super) struct Candidate {
 impl Sizing {
     /// `None` if the filter would cost more than it saves.
     pub(super) fn filter_form(self, filter: Candidate) -> Option<Form> {
-        self.built_by_each_worker(filter).or_else(|| self.built_in_parts(filter))
+        self.built_by_each_worker(filter)
+            .or_else(|| self.built_in_parts(filter).filter(|_| Optimization::RuntimeBloomFilter.is_enabled()))
     }
 
     /// Each worker builds its own set from this many keys in about the time that one more stage takes: a million by default.
@@ -71,7 +73,9 @@ impl Sizing {
         let (form, bytes) = match filter.key_bytes.map(|bytes| side.rows.saturating_mul(bytes)) {
             _ if is_light => (Form::Rows, side.bytes),
             _ if side.rows > self.few_keys() => return None,
-            Some(bytes) if bytes <= side.bytes / 3 * 2 => (Form::Keys, bytes),
+            Some(bytes) if bytes <= side.bytes / 3 * 2 && Optimization::RuntimeFilterKeys.is_enabled() => {
+                (Form::Keys, bytes)
+            }
             _ => (Form::Rows, side.bytes),
         };
         let build = side.rows as f64 * self.slots().min(SLOTS_THAT_COUNT as f64) / KEYS_PER_ROW;

@@ -2,6 +2,7 @@
 
 use holdfast_plan::body::Action;
 use holdfast_plan::graph::{Kind, NodeIndex, Shrink};
+use holdfast_protocol::Optimization;
 
 use super::fragment::{Fragment, Partitioning};
 use super::{Decided, Walk};
@@ -70,6 +71,7 @@ impl Walk<'_> {
             Kind::Partial(_, Shrink::AnyGroups(_)) if self.sizing.is_small(bytes) => 1,
             _ => self.sizing.partitions(bytes),
         };
+        Optimization::NarrowedShuffle.record((hashed.len() < keys.len()).into());
         let stage = self.cut(index, fragment, hashed, partitions);
         self.read(stage)
     }
@@ -104,7 +106,9 @@ impl Walk<'_> {
             Kind::Partial(..) | Kind::PartialTopN(_) => self.narrow(node.inputs[0], &beneath, false),
             Kind::Grouped { keys: own, .. } if own.len() > beneath.len() => {
                 let values = keys.iter().filter_map(|key| self.most_values(index, *key)).max();
-                if values.is_some_and(|values| self.sizing.spreads_well(values)) {
+                if values.is_some_and(|values| self.sizing.spreads_well(values))
+                    && Optimization::NarrowedShuffle.is_enabled()
+                {
                     self.narrowed.insert(index, Narrowed { keys: beneath, is_skewed_anyway });
                 }
             }

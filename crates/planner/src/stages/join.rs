@@ -6,7 +6,7 @@
 
 use holdfast_plan::body::{Action, JoinDistribution};
 use holdfast_plan::graph::{Join, Kind, NodeIndex};
-use holdfast_protocol::StageId;
+use holdfast_protocol::{Optimization, StageId};
 
 use super::exchange::Size;
 use super::fragment::{Fragment, HashKeys, Partitioning};
@@ -34,7 +34,8 @@ impl<'a> Walk<'a> {
         let right = self.distribute_unresolved(inputs[RIGHT], &join.keys_of(RIGHT));
         let ((left, size), right) = (left?, right?);
 
-        let both_small = right.is_single() && self.sizing.is_small(size.bytes);
+        let both_small =
+            right.is_single() && self.sizing.is_small(size.bytes) && Optimization::BroadcastJoin.is_enabled();
         if both_small || (join.sides[LEFT].replicable && self.broadcasts(size, &right)) {
             return Ok(self.broadcast(index, join, LEFT, left, right));
         }
@@ -147,7 +148,7 @@ impl<'a> Walk<'a> {
             self.guess_bytes(node.inputs[side], &sides[side]) as f64 + sides[side].rows * TABLE_BYTES_PER_ROW
         });
         let build = if side_bytes[LEFT] <= side_bytes[RIGHT] { LEFT } else { RIGHT };
-        let skewed = self.skewed(join, &sides);
+        let skewed = self.skewed(join, &sides).filter(|_| Optimization::SkewedJoin.is_enabled());
         let spreads = [LEFT, RIGHT]
             .map(|side| std::mem::replace(&mut sides[side].partitioning, Partitioning::Single).through(node, side));
         let [Partitioning::Hashed { reads, keys }, Partitioning::Hashed { reads: more_reads, keys: more_keys }] =

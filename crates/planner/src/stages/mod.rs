@@ -20,6 +20,7 @@ mod group;
 mod join;
 mod key_ranges;
 mod manifests;
+mod optimizations;
 mod order;
 mod progress;
 mod range_partitioned;

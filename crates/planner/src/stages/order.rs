@@ -2,7 +2,7 @@
 
 use holdfast_plan::body::{Action, Operator, Routing};
 use holdfast_plan::graph::{NodeIndex, SortKey};
-use holdfast_protocol::{Repeatability, StageId};
+use holdfast_protocol::{Optimization, Repeatability, StageId};
 
 use super::exchange::Size;
 use super::fragment::{Fragment, Partitioning};
@@ -28,7 +28,7 @@ impl Walk<'_> {
             None => self.cut(index, fragment, &[], 1),
         };
         let size = self.sizes(stage)?;
-        if self.sizing.sorts_in_one_task(size.bytes) {
+        if self.sizing.sorts_in_one_task(size.bytes) || !Optimization::RangePartitionedSort.is_enabled() {
             return Ok(self.read_whole(stage));
         }
         let ranged = self.divide(index, stage, size, keys)?;

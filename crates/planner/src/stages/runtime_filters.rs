@@ -7,7 +7,7 @@
 
 use holdfast_plan::body::{Action, KeyFilter, KeySource, Operator, Routing};
 use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin, Scan, ScanColumn};
-use holdfast_protocol::{Repeatability, StageId};
+use holdfast_protocol::{Optimization, Repeatability, StageId};
 
 use super::exchange::Size;
 use super::filter_costs::{Candidate, Form};
@@ -86,7 +86,7 @@ impl Walk<'_> {
             }
             for column in join.keys_of(side) {
                 let nulls = self.columns[input][column].reach.nulls;
-                if nulls >= MIN_NULLS {
+                if nulls >= MIN_NULLS && Optimization::NullKeyFilter.is_enabled() {
                     self.pushed[input].push(Pushed::new(column, Test::NotNull(f64::from(1.0 - nulls))));
                 }
             }
@@ -96,7 +96,7 @@ impl Walk<'_> {
     /// Hands a filter for each key of the join to its right side, where it promises to pay.
     pub(super) fn offer_filters(&mut self, index: NodeIndex, join: &Join, left: Decided<(StageId, Size)>) {
         let [left_input, right] = self.graph.nodes[index].inputs[..] else { return };
-        if !join.sides[1].needs_match || self.analysis.is_shared(right) {
+        if !join.sides[1].needs_match || self.analysis.is_shared(right) || !Optimization::RuntimeFilter.is_enabled() {
             return;
         }
         let from_above = self.pushed[right].iter().map(Pushed::selectivity).fold(1.0, f64::min);

@@ -2,6 +2,7 @@
 
 use holdfast_plan::graph::{Graph, Kind, Node};
 use holdfast_plan::split::{OPEN_COST_BYTES, Split};
+use holdfast_protocol::Optimization;
 
 use super::exchange::Size;
 use crate::{Fleet, PlannerSettings};
@@ -261,6 +262,7 @@ impl Sizing {
         let quicker = table.rows.saturating_mul(tasks.min(self.slots).min(SLOTS_THAT_COUNT)) / 2 <= other.rows;
         let lighter = self.is_lighter_to_broadcast(table.bytes, other.bytes);
         table.bytes <= self.broadcast_bytes
+            && Optimization::BroadcastJoin.is_enabled()
             && ((quicker && lighter) || table.bytes <= self.worth_of_shuffle(other.bytes))
     }
 

@@ -2,7 +2,7 @@
 
 use holdfast_plan::body::{Action, Routing};
 use holdfast_plan::graph::{Kind, NodeIndex, Shrink};
-use holdfast_protocol::{Repeatability, StageId};
+use holdfast_protocol::{Optimization, Repeatability, StageId};
 
 use super::fragment::{Fragment, Partitioning, PortKind};
 use super::progress::Layout;
@@ -20,7 +20,9 @@ impl Walk<'_> {
     /// the first, if other ones, provided that nothing beneath it is volatile.
     pub(super) fn enough_rows(&self, index: NodeIndex) -> Option<u64> {
         match self.graph.nodes[index].kind {
-            Kind::Partial(_, Shrink::Any(rows)) if !self.analysis.is_volatile(index) => Some(rows),
+            Kind::Partial(_, Shrink::Any(rows)) if !self.analysis.is_volatile(index) => {
+                Optimization::LimitInWaves.is_enabled().then_some(rows)
+            }
             _ => None,
         }
     }
@@ -52,7 +54,10 @@ impl Walk<'_> {
     pub(super) fn enough_groups(&self, index: NodeIndex, keys: &[usize]) -> Option<u64> {
         let partial = *self.graph.nodes[index].inputs.first()?;
         let Kind::Partial(_, Shrink::AnyGroups(enough)) = self.graph.nodes[partial].kind else { return None };
-        (!self.analysis.is_volatile(partial) && self.most_groups(partial, keys) >= enough as f64).then_some(enough)
+        (!self.analysis.is_volatile(partial)
+            && self.most_groups(partial, keys) >= enough as f64
+            && Optimization::LimitInWaves.is_enabled())
+        .then_some(enough)
     }
 
     /// At least `enough` groups of a final grouping, or all of them.
@@ -127,6 +132,7 @@ impl Walk<'_> {
     }
 
     fn cut_wave(&mut self, index: NodeIndex, fragment: Fragment, scan: NodeIndex, end: usize) -> StageId {
+        Optimization::LimitInWaves.record(1);
         self.materialize(index, fragment, (Routing::Single, Layout::Wave { scan, end }, 1), Repeatability::Equivalent)
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use holdfast_protocol::Optimization;
 use holdfast_sharing::Ticket;
 use holdfast_tables::error::Result;
 use holdfast_tables::footer::{Footer, RowGroup};
@@ -259,8 +260,11 @@ impl Column {
     pub fn partial_block(&mut self, number: usize, needed: &Rows) -> Result<Option<Block>> {
         let (rows, is_worth_caching) = (self.rows_of(number), self.is_cached && self.is_for_cache(number));
         match (&self.contents, needed) {
-            (Contents::Encoded(chunks), Rows::Picked(picked)) if !is_worth_caching => {
-                self.decode(chunks.clone(), |decoder| decoder.partial_block(rows, picked))
+            (Contents::Encoded(chunks), Rows::Picked(picked))
+                if !is_worth_caching && Optimization::LateDecoding.is_enabled() =>
+            {
+                let block = self.decode(chunks.clone(), |decoder| decoder.partial_block(rows, picked))?;
+                Ok(block.inspect(|_| Optimization::LateDecoding.record(1)))
             }
             _ => Ok(None),
         }

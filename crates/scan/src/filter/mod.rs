@@ -10,6 +10,7 @@ mod cost;
 mod predicate;
 mod selection;
 
+use std::cmp::Ordering::Equal;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -19,6 +20,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::Schema;
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalExpr;
+use holdfast_protocol::Optimization;
 use holdfast_tables::error::external;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -94,6 +96,7 @@ impl Hint {
         }
         let rows = selection.len();
         _ = self.predicate.apply_to_rows(reader, selection);
+        Optimization::DynamicFilter.record((selection.len() < rows).into());
         // A top-k has no threshold yet during its first block.
         let has_started = self.predicate.expr.snapshot_generation() > 1;
         if has_started && selection.len() > rows / 2 {
@@ -200,6 +203,8 @@ fn apply_cheapest_first(filters: &[&Filter], reader: &mut RowGroupReader, remain
         return only.apply(reader, remaining);
     }
     let ranks: Vec<f64> = filters.iter().map(|filter| filter.rank(reader, remaining)).try_collect()?;
-    let mut ordered = filters.iter().zip(ranks).sorted_by(|a, b| a.1.total_cmp(&b.1));
+    let is_reordered = !ranks.is_sorted() && Optimization::FilterReordering.fires();
+    let mut ordered =
+        filters.iter().zip(ranks).sorted_by(|a, b| if is_reordered { a.1.total_cmp(&b.1) } else { Equal });
     ordered.try_for_each(|(filter, _)| filter.apply(reader, remaining))
 }

@@ -14,6 +14,7 @@ use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
 use datafusion::physical_expr::utils::collect_columns;
+use holdfast_protocol::Optimization;
 use holdfast_tables::error::external;
 
 use super::selection::{Remaining, Selection};
@@ -72,7 +73,10 @@ impl Predicate {
         if self.passes_all(reader, column, &block) {
             return Ok(true);
         }
-        let Some(domain) = block.domain(rows / ROWS_PER_VALUE) else { return Ok(false) };
+        let Some(domain) = block.domain(rows / ROWS_PER_VALUE).filter(|_| Optimization::DictionaryFilter.fires())
+        else {
+            return Ok(false);
+        };
         // A value that makes the filter fail may be in no row, or only in rows that another filter drops first.
         let values = domain.len();
         let wanted =

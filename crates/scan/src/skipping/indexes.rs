@@ -7,6 +7,7 @@ use std::sync::Arc;
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
 use bytes::Bytes;
+use holdfast_protocol::Optimization;
 use holdfast_tables::error::Result;
 use holdfast_tables::footer::{Footer, RowGroup};
 use holdfast_tables::page_index::PageIndex;
@@ -120,6 +121,7 @@ impl Indexes {
             file.field(*column).is_some_and(|field| pruner.required_values(*column).any(|it| !may_have(field, it)))
         };
         if self.bloom_filters.iter().any(is_ruled_out) {
+            Optimization::ParquetBloomFilter.record(1);
             return BooleanBuffer::new_unset(rows);
         }
         let by_bounds = |(column, index): (&usize, &Arc<PageIndex>)| {
@@ -130,6 +132,7 @@ impl Indexes {
                 index.pages.iter().zip(pruner.for_footers().keep_by_column(&index.row_counts(), *column, &bounds))
             {
                 kept.append_n(page.rows.len(), keep);
+                Optimization::PagePruning.record((!keep).into());
             }
             Some(kept.finish())
         };

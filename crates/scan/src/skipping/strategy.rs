@@ -13,6 +13,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
 use datafusion::physical_expr::utils::collect_columns;
 use holdfast_plan::scan::ScanSpec;
+use holdfast_protocol::Optimization;
 use holdfast_tables::prune::{Bounds, Pruner};
 
 use super::indexes::page_index_location;
@@ -115,12 +116,14 @@ impl Strategist {
             if values.is_some_and(|values| values <= MOST_BLOOM_VALUES)
                 && bloom::location(&file.footer, row_group, *field).is_some_and(|at| is_small(at.end - at.start))
                 && pays(missing as f64 * (-matching).exp())
+                && Optimization::ParquetBloomFilter.is_enabled()
             {
                 strategy.bloom_filters.push(*column);
             }
             if page_index_location(&file.footer, row_group, *field).is_some_and(|at| at.bounds.is_some())
                 && self.span_share(*column, bounds).is_some_and(|share| share <= SORTED_SPAN)
                 && !self.passes_at_both_ends(*column, bounds)
+                && Optimization::PagePruning.is_enabled()
             {
                 strategy.page_bounds.push(*column);
             }
@@ -134,7 +137,7 @@ impl Strategist {
             bytes * (-passing / pieces).exp()
         };
         let late = (0..file.columns.len()).filter(|column| !self.predicate_columns.contains(column));
-        strategy.in_two_phases = pays(late.map(saving).sum());
+        strategy.in_two_phases = pays(late.map(saving).sum()) && Optimization::LateFetch.fires();
         strategy
     }
 

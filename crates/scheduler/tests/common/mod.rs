@@ -59,6 +59,7 @@ pub fn output(id: AttemptId, report_bytes: usize) -> Output {
         bundled: None,
         metrics,
         operators: vec![operator],
+        optimizations: Default::default(),
         unlogged_usage: Vec::new(),
     }
 }

@@ -445,6 +445,7 @@ fn report(task: u32) -> Output {
         bundled,
         metrics,
         operators,
+        optimizations: Default::default(),
         unlogged_usage: Vec::new(),
     }
 }

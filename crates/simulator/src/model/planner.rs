@@ -205,6 +205,7 @@ impl Shape {
         };
         Stage {
             always_saved: false,
+            optimizations: Default::default(),
             id: StageId(index as u32),
             label: format!("stage {index}"),
             body,

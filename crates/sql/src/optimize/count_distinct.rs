@@ -8,6 +8,7 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
 use holdfast_functions::aggregate::function;
+use holdfast_protocol::Optimization;
 
 use super::cardinality::Estimate;
 
@@ -28,6 +29,7 @@ fn with_our_counts(aggregate: Aggregate) -> Result<Transformed<LogicalPlan>> {
         if let Expr::AggregateFunction(call) = &mut expr
             && let ("count", true, [value]) = (call.func.name(), call.params.distinct, &call.params.args[..])
             && is_slow(&value.get_type(aggregate.input.schema())?, &aggregate)
+            && Optimization::CompactCountDistinct.fires()
         {
             call.func = function("count_distinct");
             return Ok(Transformed::yes(expr));

@@ -11,6 +11,7 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, when};
 use holdfast_functions::Type;
 use holdfast_functions::aggregate::function;
+use holdfast_protocol::Optimization;
 use itertools::Itertools;
 
 use super::cardinality::Values;
@@ -95,12 +96,13 @@ fn large_values(aggregate: &Aggregate) -> Option<LargeValues> {
             && distinct.min(rows.rows / groups) >= VALUES_PER_GROUP
             && (distinct * groups).min(rows.rows) >= MANY_VALUES;
         let is_doubted = groups <= FEW_GROUPS && most.min(rows.most_rows) >= TOO_MANY_VALUES;
-        if is_large || (is_doubted && are_few) {
+        if (is_large || (is_doubted && are_few)) && Optimization::LargeDistinct.is_enabled() {
             large.single.push(value);
         } else if is_doubted
             && counted.contains(&ExactExpr::of(value.clone()))
             && let Ok(data_type) = value.get_type(input)
             && let Some(ty) = Type::from_arrow(&data_type).filter(|it| it.to_arrow() == data_type)
+            && Optimization::StackedDistinct.is_enabled()
         {
             large.stacked.push((ty, value));
         }
@@ -109,6 +111,8 @@ fn large_values(aggregate: &Aggregate) -> Option<LargeValues> {
 }
 
 fn join_of_groupings(aggregate: &Aggregate, large: &LargeValues, with: &mut Materializer) -> Result<LogicalPlan> {
+    Optimization::LargeDistinct.record(large.single.len());
+    Optimization::StackedDistinct.record(large.stacked.len());
     let mut define = |name, expr: &Expr| (with.ids.fresh(name), expr.clone().unalias());
     let keys = aggregate.group_expr.iter().map(|key| define("key", key)).collect_vec();
     let values = large.single.iter().chain(large.stacked.iter().map(|(_, value)| value));

@@ -15,6 +15,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, TableScan, lit};
 use holdfast_catalog::{ExactStatistic, exact_statistic};
+use holdfast_protocol::Optimization;
 
 use super::prune_columns;
 use crate::plan::build;
@@ -45,7 +46,7 @@ fn known_values(aggregate: &Aggregate) -> Option<Vec<Option<ScalarValue>>> {
     let values = Vec::from_iter(calls.map(|(call, field)| {
         known_value(call, &aggregate.input, &*table).filter(|value| value.data_type() == *field.data_type())
     }));
-    values.iter().any(Option::is_some).then_some(values)
+    (values.iter().any(Option::is_some) && Optimization::MetadataAggregate.fires()).then_some(values)
 }
 
 fn known_value(call: &Expr, input: &LogicalPlan, table: &dyn TableProvider) -> Option<ScalarValue> {

@@ -16,6 +16,7 @@ use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, TableScan, TableScanBuilder, lit, when};
 use holdfast_catalog::with_summary_rows;
 use holdfast_functions::aggregate;
+use holdfast_protocol::Optimization;
 
 use super::metadata_aggregates::LEAST_ROWS;
 use crate::plan::build;
@@ -25,7 +26,10 @@ const MOST_PROJECTIONS: usize = 3;
 
 pub fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {
     let rewrite = |node: LogicalPlan| match &node {
-        LogicalPlan::Aggregate(aggregate) if let Some(plan) = over_summary_rows(aggregate) => {
+        LogicalPlan::Aggregate(aggregate)
+            if Optimization::SummaryRows.is_enabled()
+                && let Some(plan) = over_summary_rows(aggregate) =>
+        {
             Ok(Transformed::yes(plan))
         }
         _ => Ok(Transformed::no(node)),

@@ -23,6 +23,7 @@ use datafusion::common::{Column, JoinType, NullEquality, Result, Spans};
 use datafusion::logical_expr::{
     Expr, ExprSchemable, Filter, LogicalPlan, LogicalPlanBuilder, Sort, SortExpr, Subquery, TableScan,
 };
+use holdfast_protocol::Optimization;
 
 use super::{Estimate, prune_columns};
 use crate::plan::SharedTable;
@@ -65,8 +66,12 @@ fn filtered(plan: &LogicalPlan, key: &SortExpr, rows: usize) -> Result<Option<Lo
         LogicalPlan::TableScan(scan) if is_plain(scan, &key.expr)? && pays(plan, scan, &key.expr, rows) => {
             if let Some(column) = key.expr.try_as_col().filter(|_| !scan.filters.is_empty())
                 && ties_are_identical(&key.expr.get_type(plan.schema())?)
+                && Optimization::TopNSemiJoin.fires()
             {
                 return among_first_keys(plan, key, column, rows).map(Some);
+            }
+            if !Optimization::TopNThreshold.fires() {
+                return Ok(None);
             }
             let predicate = reaches_threshold(plan, key, rows)?;
             Ok(Some(LogicalPlan::Filter(Filter::try_new(predicate, Arc::new(plan.clone()))?)))

@@ -68,6 +68,7 @@ pub trait Session {
 pub const TIME_ZONE: &str = "time_zone_id";
 /// Each one's name, default, type and description.
 pub(super) const PROPERTIES: &[[&str; 4]] = &[
+    ["disabled_optimizations", "", "varchar", "The optimizations that a query runs without, or 'all'"],
     ["page_rows", "", "integer", "The most rows in a page of a result"],
     ["query_class", "adhoc", "varchar", "'dashboard' is served before 'adhoc'"],
     ["query_max_cpu_time", "", "varchar", "Lowers the limit on a query's CPU time"],

@@ -5,6 +5,7 @@
 use datafusion::arrow::array::{ArrayRef, UInt32Array};
 use datafusion::arrow::compute::{concat, take};
 use datafusion::common::Result;
+use holdfast_protocol::Optimization;
 
 use super::Keys;
 use crate::integers::Integers;
@@ -57,6 +58,7 @@ impl Dense {
             slots[(old_start - start) as usize..][..self.slots.len()].copy_from_slice(&self.slots);
         }
         (self.least, self.slots) = (least, slots);
+        Optimization::DenseGroups.record((old_length == 0).into());
         true
     }
 

@@ -12,6 +12,7 @@ use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::Result;
 use holdfast_interrupt::processor::Vectors;
+use holdfast_protocol::Optimization;
 
 use dense::Dense;
 use general::{General, general};
@@ -49,5 +50,5 @@ fn with_vectors(fields: &[FieldRef], vectors: Vectors) -> Result<Box<dyn Keys>> 
         Some((lanes, 7..=8)) => Box::new(Packed::<8>::new(lanes, vectors)),
         _ => Box::new(General(general(fields.to_vec())?)),
     };
-    Ok(if is_one_integer { Box::new(Dense::new(hashed)) } else { hashed })
+    Ok(if is_one_integer && Optimization::DenseGroups.is_enabled() { Box::new(Dense::new(hashed)) } else { hashed })
 }

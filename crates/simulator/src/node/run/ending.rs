@@ -99,6 +99,7 @@ fn describe(run: &Run, execution: &Execution, now: Time) -> Output {
     let partitions = if launch.report_partition_bytes { planner::partitions(launch.sink) } else { 0 };
     Output {
         operators: Vec::new(),
+        optimizations: Default::default(),
         id: launch.id,
         piece: launch.piece,
         basis: launch.basis,

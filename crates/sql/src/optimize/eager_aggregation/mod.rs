@@ -12,6 +12,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, ExprSchema, Result};
 use datafusion::logical_expr::{Aggregate, Expr, Join, JoinType, LogicalPlan};
 use holdfast_functions::Type;
+use holdfast_protocol::Optimization;
 use itertools::Itertools;
 
 use crate::optimize::cardinality::{Estimate, column_index};
@@ -30,7 +31,9 @@ const MANY_ROWS: f64 = 1e6;
 
 pub fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {
     match &plan {
-        LogicalPlan::Aggregate(aggregate) => Ok(aggregate_early(aggregate)?.unwrap_or(plan)),
+        LogicalPlan::Aggregate(aggregate) => {
+            Ok(aggregate_early(aggregate)?.filter(|_| Optimization::EagerAggregation.fires()).unwrap_or(plan))
+        }
         _ => Ok(plan),
     }
 }

@@ -17,6 +17,7 @@ use datafusion::common::{Column, NullEquality, Result};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Operator, SortExpr, Window};
 use holdfast_functions::Context;
+use holdfast_protocol::Optimization;
 use itertools::Itertools;
 
 use super::cardinality::{Estimate, column_index, position};
@@ -102,19 +103,24 @@ impl Large {
         let calls = names.into_iter().zip(functions).map(|(name, function)| Call::of(name, function, input));
         let calls: Vec<_> = calls.collect::<Option<_>>()?;
         let partitions: f64 = keys.iter().map(|key| estimate.values(key, input).distinct).product();
-        let pays = match calls.iter().all(|call| call.needs == Needs::Partition) {
-            true => estimate.rows >= ROWS_PER_TOTAL * partitions,
+        let (pays, optimization) = match calls.iter().all(|call| call.needs == Needs::Partition) {
+            true => (estimate.rows >= ROWS_PER_TOTAL * partitions, Optimization::LargeWindowTotal),
             false => {
                 // Neighbours take a second shuffle and sort. The others pay once a partition is too much for one task.
                 let is_cheap = calls.iter().all(|call| matches!(call.needs, Needs::Partition | Needs::Summary));
                 let bytes = estimate.rows * estimate.row_bytes() * if is_cheap { LEAST_TASKS } else { 1. };
-                capacity.tasks(bytes) >= LEAST_TASKS * partitions
+                (capacity.tasks(bytes) >= LEAST_TASKS * partitions, Optimization::LargeOrderedWindow)
             }
         };
         let has_plain_keys =
             keys.iter().chain(order.iter().map(|key| &key.expr)).all(|key| running::as_key(key, input).is_some());
         let keys = keys.iter().map(|key| key.try_as_col().cloned()).collect::<Option<_>>()?;
-        (has_plain_keys && pays).then(|| Self { keys, order: order.clone(), calls, rows: estimate.rows })
+        (has_plain_keys && pays && optimization.fires()).then(|| Self {
+            keys,
+            order: order.clone(),
+            calls,
+            rows: estimate.rows,
+        })
     }
 
     fn spread(mut self, window: &Window, materializer: &mut Materializer) -> Result<LogicalPlan> {

@@ -21,6 +21,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::utils::{conjunction, disjunction};
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScanBuilder};
+use holdfast_protocol::Optimization;
 use itertools::Itertools;
 
 use super::{ExactExpr, prune_columns};
@@ -36,7 +37,7 @@ pub fn rewrite(plans: Plans) -> Result<Plans> {
         return Ok(plans);
     }
     let groups = group(candidates::find(&plans)?);
-    if groups.is_empty() {
+    if groups.is_empty() || !Optimization::SharedScan.fires() {
         return Ok(plans);
     }
     let materialized = vec![OnceCell::new(); groups.len()];

@@ -32,6 +32,7 @@ impl Tally {
             started_ms: None,
             finished_ms: None,
             operators: Vec::new(),
+            optimizations: definition.optimizations.clone(),
         };
         Self { profile, sampled_tasks: 0, sampled_partition_bytes: Vec::new() }
     }
@@ -78,6 +79,9 @@ impl Tally {
             profile.slowest_task_us = profile.slowest_task_us.max(output.metrics.run_us);
             profile.metrics = profile.metrics.plus(output.metrics);
             add_operators(&mut profile.operators, &output.operators);
+            for (name, times) in &output.optimizations {
+                *profile.optimizations.entry(name.clone()).or_default() += times;
+            }
             let sums = &mut self.sampled_partition_bytes;
             sums.resize(sums.len().max(output.partition_bytes.len()), 0);
             sums.iter_mut().zip(&output.partition_bytes).for_each(|(sum, bytes)| *sum += bytes);
@@ -97,8 +101,9 @@ impl Tally {
         };
         let StageProfile { metrics, slowest_task_us, tasks_rerun, started_ms, finished_ms, .. } = self.profile;
         let elapsed_ms = finished_ms.zip(started_ms).map_or(0, |(finished, started)| finished.saturating_sub(started));
-        let operators = self.profile.operators.clone();
-        let effort = Effort { elapsed_ms, metrics, slowest_task_us, tasks_rerun, price_billionths: 0, operators };
+        let (operators, optimizations) = (self.profile.operators.clone(), self.profile.optimizations.clone());
+        let effort =
+            Effort { elapsed_ms, metrics, slowest_task_us, tasks_rerun, price_billionths: 0, operators, optimizations };
         StageSizes {
             stage: self.profile.id,
             tasks,

@@ -169,7 +169,9 @@ impl TaskState {
             replaced.extend(std::mem::replace(&mut self.whole, Status::Lost { digest }).into_winner());
         }
         // They are large, and were only kept to be counted.
-        self.winners_mut().for_each(|it| (it.output.partition_bytes, it.output.operators) = Default::default());
+        self.winners_mut().for_each(|it| {
+            (it.output.partition_bytes, it.output.operators, it.output.optimizations) = Default::default()
+        });
         replaced
     }
 
