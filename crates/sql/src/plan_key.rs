@@ -56,8 +56,8 @@ impl PlanKey {
             else {
                 return None;
             };
-            parts = parts.part("rights", (path, denied, hides_text, hides_files, is_hidden, needs_partition_filter));
-            parts = parts.part("sealed", is_sealed);
+            let rights = (path, denied, hides_text, hides_files, is_hidden, is_sealed, needs_partition_filter);
+            parts = parts.part("rights", rights);
             parts = match expansion {
                 Some(expansion) => parts.part("view", &expansion.view),
                 None => {
