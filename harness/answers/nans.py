@@ -52,9 +52,12 @@ class Spelling:
 
 
 def sort_key(key: str, direction: str) -> str:
-    """With NULLS FIRST, Trino takes NaN for the least number. DuckDB gets a key before this one that says so."""
-    place = 3 if "DESC" in direction else 1
-    return (f"/*duckdb nan_place({key}, {place}), */" if "FIRST" in direction else "") + key + direction
+    """With NULLS FIRST, Trino takes NaN for the least number. DuckDB gets a key before this one that says so.
+
+    Comments do not nest, so a key that has one must be no float.
+    """
+    place, may_differ = 3 if "DESC" in direction else 1, "FIRST" in direction and "/*" not in key
+    return (f"/*duckdb nan_place({key}, {place}), */" if may_differ else "") + key + direction
 
 
 def literal(value: float) -> str:

@@ -56,12 +56,22 @@ class Oracle:
 
     def check_exactly(self, sql: str, answer: pa.Table, *, in_order: bool = False) -> None:
         """For large answers without rounded values, in any order or in the only one. Raises WrongAnswer."""
+        self.compare(answer, self.table(sql), in_order=in_order)
+
+    def table(self, sql: str) -> pa.Table:
         with self.db.cursor() as cursor:
-            for name, table in {"answer": answer, "expected": cursor.sql(_uncommented(sql)).to_arrow_table()}.items():
+            return cursor.sql(_uncommented(sql)).to_arrow_table()
+
+    def compare(self, answer: pa.Table, expected: pa.Table, *, in_order: bool = False, rows: int | None = None) -> None:
+        """With `rows`, the answer may be any so many of the expected rows. Raises WrongAnswer."""
+        if rows is not None and len(answer) != min(rows, len(expected)):
+            raise WrongAnswer(f"{len(answer)} rows where {min(rows, len(expected))} were expected")
+        with self.db.cursor() as cursor:
+            for name, table in {"answer": answer, "expected": expected}.items():
                 cursor.register("given", table.append_column("place", pa.arange(0, len(table))) if in_order else table)
                 cursor.execute(f"CREATE TEMP TABLE {name} AS FROM given")
             extra = cursor.sql("(FROM answer EXCEPT ALL FROM expected) LIMIT 3").fetchall()
-            missing = cursor.sql("(FROM expected EXCEPT ALL FROM answer) LIMIT 3").fetchall()
+            missing = cursor.sql("(FROM expected EXCEPT ALL FROM answer) LIMIT 3").fetchall() if rows is None else []
         if extra or missing:
             raise WrongAnswer(f"among its {len(answer)} rows are\n  {extra}\nbut not\n  {missing}")
 

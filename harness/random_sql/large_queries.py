@@ -26,10 +26,10 @@ class Column:
 
 def large_query(seed: int, domains: list[Domain]) -> str:
     """Unless it has a LIMIT, every value of its answer is exact."""
-    return _Generator(random.Random(seed), domains).statement()
+    return LargeQueries(random.Random(seed), domains).statement()
 
 
-class _Generator:
+class LargeQueries:
     def __init__(self, rng: random.Random, domains: list[Domain]):
         self.rng, self.domains = rng, domains
 

@@ -58,11 +58,11 @@ class Domain:
 
 def write_large_tables(folder: Path, seed: int) -> list[Domain]:
     rng = random.Random(seed)
-    domains = [Domain(f"c{n}", _values(rng, type)) for n, type in enumerate([*RANGES, *COMMON_TYPES])]
+    domains = [Domain(f"c{n}", random_values(rng, type)) for n, type in enumerate([*RANGES, *COMMON_TYPES])]
     id_type = rng.choice([pa.int32(), pa.int64(), pa.date32()])
-    domains.append(Domain("id", _values(rng, id_type, counts=[20_000, 250_000]), rises=True))
+    domains.append(Domain("id", random_values(rng, id_type, counts=[20_000, 250_000]), rises=True))
     for name, rows in ROWS.items():
-        table = pa.table({domain.name: _column(rng, domain, rows) for domain in domains})
+        table = pa.table({domain.name: random_column(rng, domain, rows) for domain in domains})
         cuts = sorted(rng.randint(0, rows) for _ in range(3))
         (folder / name).mkdir(parents=True)
         for part, (start, stop) in enumerate(itertools.pairwise([0, *cuts, rows])):
@@ -76,7 +76,7 @@ def write_large_tables(folder: Path, seed: int) -> list[Domain]:
     return domains
 
 
-def _values(rng: random.Random, type: pa.DataType, counts: list[int] = COUNTS) -> pa.Array:
+def random_values(rng: random.Random, type: pa.DataType, counts: list[int] = COUNTS) -> pa.Array:
     least, greatest = RANGES[type]
     count = min(rng.choice(counts), greatest - least + 1)
     step = min(rng.choice(STEPS), (greatest - least) // max(count - 1, 1))
@@ -94,7 +94,7 @@ def _values(rng: random.Random, type: pa.DataType, counts: list[int] = COUNTS) -
     return pa.array(map(bool, numbers) if type == pa.bool_() else numbers, type)
 
 
-def _column(rng: random.Random, domain: Domain, rows: int) -> pa.Array:
+def random_column(rng: random.Random, domain: Domain, rows: int) -> pa.Array:
     values, draws = domain.values, np.random.default_rng(rng.getrandbits(32))
     picks = draws.integers(len(values), size=rows)
     picks[:2] = 0, len(values) - 1
