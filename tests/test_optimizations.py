@@ -15,7 +15,8 @@ from harness import Cluster, QueryFailed, paths
 from harness.random_sql.search import optimizations, search
 
 ROWS = "SELECT i AS id, i * 7919 % 100003 AS cost, i % 7 AS kind, md5(i::varchar) AS note FROM range(600000) t(i)"
-PRUNED = "SELECT count(*), sum(cost) FROM sales WHERE id < 1000"
+# Planning would itself prune by a constant.
+PRUNED = "SELECT count(*), sum(cost) FROM sales WHERE id < (SELECT max(kind) FROM sales WHERE cost > 5)"
 
 
 def test_the_search_finds_no_wrong_answer_and_reaches_every_optimization(tmp_path):
