@@ -24,6 +24,7 @@ use datafusion::logical_expr::utils::{
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator, lit, when};
 use holdfast_functions::failure::is_risky;
 use holdfast_functions::lambda::fails;
+use holdfast_protocol::Optimization;
 use itertools::Itertools;
 
 use super::{Estimate, prune_columns};
@@ -41,7 +42,8 @@ pub fn join_by_each_alternative(plan: LogicalPlan, materializer: &mut Materializ
     let split = plan.transform_up_with_subqueries(|node| match &node {
         LogicalPlan::Join(join)
             if !reads_work_table(&node)
-                && let Some(branches) = branches(join) =>
+                && let Some(branches) = branches(join)
+                && Optimization::JoinOnAlternatives.fires() =>
         {
             union(join, &branches, materializer).map(Transformed::yes)
         }

@@ -52,6 +52,7 @@ use datafusion::optimizer::propagate_empty_relation::PropagateEmptyRelation;
 use datafusion::optimizer::push_down_limit::PushDownLimit;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{Optimizer, OptimizerContext, OptimizerRule};
+use holdfast_protocol::Optimization;
 
 pub use cardinality::{Estimate, column_index, position};
 use empty_scans::EliminateEmptyScans;
@@ -166,7 +167,7 @@ struct Estimated {
 
 /// Makes the choices that depend on sizes, from the leaves up.
 fn by_cost(plan: LogicalPlan) -> Result<Estimated> {
-    if joins::can_reorder(&plan) {
+    if joins::can_reorder(&plan) && Optimization::JoinReordering.fires() {
         return joins::reorder(plan);
     }
     let mut inputs = Vec::new();
