@@ -76,10 +76,12 @@ def test_a_compaction_commits_beside_a_merge_into_its_files(lake):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-cancel-after-a-restart.md")
-def test_a_cancel_after_a_restart_wins_though_the_table_has_been_dropped(iceberg_rest, tmp_path):
+def test_a_cancel_after_a_restart_wins_though_the_tables_folder_has_been_deleted(iceberg_rest, tmp_path):
     with scene():
         waiting = Backup(tmp_path, iceberg_rest.url, "insert")
         iceberg_rest.pyiceberg().drop_table((waiting.schema, "t"))
+        for file in (iceberg_rest.warehouse / waiting.schema).rglob("*"):
+            file.is_dir() or file.unlink()
         with waiting.cluster("real") as cluster:
             status = cluster.start(1, 0).client().cancel("w")
     assert (status["error"] or {}).get("code") != "COMMIT_UNKNOWN"
