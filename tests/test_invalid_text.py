@@ -121,6 +121,7 @@ def test_whole_texts_are_kept_apart_by_their_bytes(client, sql, expected):
         ("SELECT array_agg(DISTINCT town) FROM t", [([CAFE] * 2,)]),
         ("SELECT ARRAY[k] FROM (SELECT coalesce(town, '?') k FROM t GROUP BY 1)", [([CAFE],)] * 2),
         ("SELECT DISTINCT json_extract_scalar('{\"a\": \"' || town || '\"}', '$.a') FROM t", [(CAFE,)] * 2),
+        ("SELECT DISTINCT CAST(CAST(town AS json) AS varchar) FROM t", [(CAFE,)] * 2),
         ("SELECT count(*) FROM t a JOIN t b ON a.town = lower(b.town)", [(2,)]),
         ("SELECT DISTINCT x FROM t, UNNEST(l) u(x)", [(CAFE,)] * 2),
         ("SELECT count(*) FROM t WHERE try(town = r.a)", [(2,)]),

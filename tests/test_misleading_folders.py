@@ -12,6 +12,8 @@ import pytest
 from pyarrow import orc
 
 from harness import Cluster, QueryFailed
+from harness.known_issues import outcome
+from harness.tables import footers
 from tests.catalogs.test_false_answers import once
 from tests.test_messy_files import put, write
 
@@ -117,3 +119,35 @@ def test_an_append_and_the_leftovers_of_a_failed_job_fail_no_query(cluster, tabl
     assert total(cluster, table) == 1
     part(NEW, 2, table / "day=2")
     assert [total(cluster, table) for _ in range(2)] == [3, 3]
+
+
+def test_a_view_that_has_a_partition_as_a_number_outlasts_a_leading_zero(cluster, table):
+    client = cluster.client()
+    write(table / "zip=123/a.parquet", {"n": [1]})
+    views = {"shown": "zip, n FROM {}", "summed": "sum(zip) AS s FROM {}", "compared": "n FROM {} WHERE zip = 7"}
+    for name, query in views.items():
+        client.query(f"CREATE VIEW w.default.{name} AS SELECT {query.format(f'holdfast.default.{table.name}')}")
+    write(table / "zip=007/a.parquet", {"n": [2]})
+    client.query(f"CREATE VIEW w.default.text AS SELECT zip FROM holdfast.default.{table.name}")
+
+    answers = [outcome(client, f"SELECT * FROM w.default.{name} ORDER BY 1") for name in [*views, "text"]]
+    assert answers == [[(7, 2), (123, 1)], [(130,)], [(2,)], [("007",), ("123",)]]
+    both = f"SELECT t.zip, v.zip FROM w.default.shown v JOIN {table.name} t USING (n) WHERE n = 2"
+    assert outcome(client, both) == [("007", 7)]
+
+
+def test_wrong_statistics_can_be_ignored(cluster, table):
+    client, file = cluster.client(), footers.File({"n": [1, 2, 9]})
+    _, statistics = file.chunk()[12]
+    # Parquet's `max` and `max_value`.
+    statistics[1][1] = statistics[5][1] = (8).to_bytes(8, "little")
+    put(table / "day=1/a.parquet", file)
+    ignoring = {"limits": {"holdfast.parquet_ignore_statistics": "true"}}
+    assert total(cluster, table) == "CORRUPT_FILE"
+    for query, answer in ("max(n) FROM {}", 9), ("sum(n) FROM {}", 12), ("count(*) FROM {} WHERE n = 9 AND day = 1", 1):
+        sql = f"SELECT {query.format(table.name)}"
+        # That leaves a plan and a result behind, which must not be reused.
+        outcome(client, sql)
+        assert outcome(client, sql, **ignoring) == [(answer,)]
+    client.query(f"CREATE TABLE w.default.mended AS TABLE {table.name}", **ignoring)
+    assert outcome(client, "SELECT n FROM w.default.mended WHERE n = 9") == [(9,)]

@@ -16,6 +16,6 @@ The exception is a column that is named for a unit of time and has at most three
 | Two digits are a number, whatever the name | `state=06` would still lose its zero, in silence |
 | Zeros at the end count too, as in `1.10` beside `1.9` | Tried. It makes text of `rate=27.50` beside `rate=7.5`, and a decimal drops no zero there |
 
-**Cost.** A padded number under another name, such as `bucket=007` or `mes=01`, is now `varchar`. To compare it with a number is an error that names both types, and a view that selects it must be made again.
+**Cost.** A padded number under another name, such as `bucket=007` or `mes=01`, is now `varchar`. To compare it with a number is an error that names both types.
 
 **Test.** `crates/catalog/src/folder/hive.rs::only_a_part_of_a_time_loses_its_zeros`; `tests/test_messy_files.py::test_what_is_read`, the table `padded`

@@ -44,8 +44,9 @@ pub use metastore::WarehouseSetup;
 pub use name::{AsOf, MetadataTable, Selection, TableName};
 pub use snapshot::SnapshotIdentity;
 pub use table::{
-    comment_of, declaration_of, exact_statistic, has_files, identity_of, is_same_snapshot, snapshot_id_of,
-    unfiltered_partition_columns, with_all_statistics, with_metadata_columns, with_subfields, with_summary_rows,
+    comment_of, declaration_of, exact_statistic, has_files, identity_of, is_same_snapshot, padded_numbers_of,
+    snapshot_id_of, unfiltered_partition_columns, with_all_statistics, with_metadata_columns, with_statistics_ignored,
+    with_subfields, with_summary_rows,
 };
 pub use view::View;
 pub use write::gate::{InUse, LiveWrite, Queries};

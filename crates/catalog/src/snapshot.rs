@@ -5,6 +5,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::{Arc, Weak};
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
 use arrow::datatypes::Fields;
 use async_trait::async_trait;
 use datafusion::common::{ScalarValue, Statistics};
@@ -52,6 +53,11 @@ pub trait Snapshot: Debug + Send + Sync {
 
     /// The positions of the columns from which its partitions are made.
     fn partition_columns(&self) -> Vec<usize>;
+
+    /// See [`crate::padded_numbers_of`].
+    fn padded_numbers(&self) -> Vec<(String, DataType)> {
+        Vec::new()
+    }
 
     /// A hash that names the version of its oldest file, if it is a folder.
     fn oldest_file(&self) -> Option<u64> {

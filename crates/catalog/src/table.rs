@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::stats::Precision;
@@ -41,6 +41,8 @@ pub struct Table {
     summarized_by: Option<Vec<Expr>>,
     /// If present, these replace the snapshot's own. See [`with_all_statistics`].
     statistics: Option<Arc<Statistics>>,
+    /// See [`with_statistics_ignored`].
+    ignores_statistics: bool,
 }
 
 /// A metadata column or a subfield, which a query reads beside the snapshot's own columns.
@@ -62,6 +64,7 @@ impl Table {
             added: Vec::new(),
             summarized_by: None,
             statistics: None,
+            ignores_statistics: false,
         }
     }
 
@@ -155,7 +158,7 @@ pub fn with_summary_rows(
     columns: &[usize],
     alike: Vec<Expr>,
 ) -> Option<Arc<dyn TableProvider>> {
-    let table = pinned.downcast_ref::<Table>().filter(|table| table.added.is_empty())?;
+    let table = pinned.downcast_ref::<Table>().filter(|table| table.added.is_empty() && !table.ignores_statistics)?;
     let (iceberg, column) = (table.snapshot.as_iceberg()?.metadata(), TableColumn::summarized_rows());
     let names = columns.iter().map(|column| table.schema.field(*column).name().as_str());
     let fits = table.schema.column_with_name(column.field.name()).is_none()
@@ -163,6 +166,15 @@ pub fn with_summary_rows(
         && summaries::are_likely(iceberg, names, &alike);
     let added = vec![AddedColumn { column, root: None }];
     fits.then(|| Arc::new(Table { summarized_by: Some(alike), ..table.extended(added) }) as _)
+}
+
+/// The same table, for one whose files have wrong statistics. Only its partition columns rule files out, and no value is
+/// held to its bounds. Anything but a table of files stays as it is.
+pub fn with_statistics_ignored(pinned: Arc<dyn TableProvider>) -> Arc<dyn TableProvider> {
+    match pinned.downcast_ref::<Table>() {
+        Some(table) => Arc::new(Table { ignores_statistics: true, ..table.clone() }),
+        None => pinned,
+    }
 }
 
 /// The same table, with the statistics that `SHOW STATS` gives. `None` if they are those that it has.
@@ -209,6 +221,12 @@ fn prune_by_path(pruned: &mut Pruned, pruner: &Pruner, columns: &[TableColumn]) 
     }
 }
 
+/// The partition columns of a folder that are text only for their leading zeros, as `zip=007` is. Each has its name, and the
+/// type that it would have as a number.
+pub fn padded_numbers_of(pinned: &dyn TableProvider) -> Vec<(String, DataType)> {
+    pinned.downcast_ref::<Table>().map_or_else(Vec::new, |table| table.snapshot.padded_numbers())
+}
+
 /// Of a table or a view that was pinned.
 pub fn comment_of(pinned: &dyn TableProvider) -> Option<&str> {
     match pinned.downcast_ref::<Table>() {
@@ -219,7 +237,8 @@ pub fn comment_of(pinned: &dyn TableProvider) -> Option<&str> {
 
 /// Of a table that was pinned, if a later pin can be known to have given the same snapshot.
 pub fn identity_of(pinned: &dyn TableProvider) -> Option<SnapshotIdentity> {
-    let snapshot = &pinned.downcast_ref::<Table>()?.snapshot;
+    // No plan is kept for a table whose statistics are ignored, since others must not get it.
+    let snapshot = &pinned.downcast_ref::<Table>().filter(|table| !table.ignores_statistics)?.snapshot;
     snapshot.is_cached().then(|| SnapshotIdentity(Arc::downgrade(snapshot)))
 }
 
@@ -252,7 +271,7 @@ pub(crate) fn snapshot_of(pinned: &dyn TableProvider) -> Option<&dyn Snapshot> {
 
 /// A figure of a table that was pinned, if its metadata gives that for certain.
 pub fn exact_statistic(pinned: &dyn TableProvider, statistic: ExactStatistic) -> Option<ScalarValue> {
-    pinned.downcast_ref::<Table>()?.snapshot.exact_statistic(statistic)
+    pinned.downcast_ref::<Table>().filter(|table| !table.ignores_statistics)?.snapshot.exact_statistic(statistic)
 }
 
 /// The id of the Iceberg snapshot that was pinned, if one was.
@@ -334,7 +353,11 @@ impl TableProvider for Table {
         let summary_keys = summary_keys.as_deref();
         let filters = filters.iter().map(physical).collect::<DataFusionResult<Vec<_>>>()?;
 
-        let pruner = Pruner::new(&read_schema, &filters);
+        let partitions = if self.ignores_statistics { self.snapshot.partition_columns() } else { Vec::new() };
+        let may_prune = |filter: &&_| {
+            !self.ignores_statistics || collect_columns(filter).iter().all(|it| partitions.contains(&read[it.index()]))
+        };
+        let pruner = Pruner::new(&read_schema, filters.iter().filter(may_prune));
         let most_files = state.config().get_extension::<MostListedFiles>().map_or(u64::MAX, |most| most.0);
         let search = Search { read: &roots, pruner: &pruner.of_first_columns(stored.len()), most_files, summary_keys };
         let found = self.files(search).await.map_err(external)?;
@@ -345,7 +368,7 @@ impl TableProvider for Table {
             }
             Found::Manifests(found) => (Files::Manifests(found.scan.into()), found.sampled_clusterings, found.check),
         };
-        clusterings.truncate(stored.len());
+        clusterings.truncate(if self.ignores_statistics { 0 } else { stored.len() });
         clusterings.resize(read.len(), None);
         clusterings.iter_mut().for_each(|found| *found = found.take().filter(Clustering::is_marked));
         // Pruning has already shown what a filter on a clustered column leaves.
@@ -363,6 +386,7 @@ impl TableProvider for Table {
         };
         let mut spec =
             ScanSpec::new(&self.name, columns, estimates, output, &filters)?.with_summary_keys(summary_keys)?;
+        spec.ignores_statistics = self.ignores_statistics;
         spec.schema_check = check.map(Arc::new);
         spec.store_clock = self.snapshot.as_iceberg().and_then(IcebergSnapshot::store_clock);
         Ok(Arc::new(TableScanExec::new(spec, filters, files, facts)))

@@ -34,7 +34,7 @@ const END: char = '\u{FDD0}';
 /// The length of an escaped text is a multiple of this.
 const BLOCK_BYTES: usize = 32;
 /// For the bytes from 0x80 to 0xFF, in that order.
-const STAND_INS: RangeInclusive<char> = '\u{10FE80}'..='\u{10FEFF}';
+pub(crate) const STAND_INS: RangeInclusive<char> = '\u{10FE80}'..='\u{10FEFF}';
 
 /// Valid text stays as it is.
 pub fn escaped(stored: &[u8]) -> Cow<'_, str> {

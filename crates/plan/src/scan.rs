@@ -46,6 +46,8 @@ pub struct ScanSpec {
     pub schema_check: Option<Arc<SchemaCheck>>,
     /// For an Iceberg table, whose files have no pinned version.
     pub store_clock: Option<StoreClock>,
+    /// Whether the bounds in footers and manifests may be wrong.
+    pub ignores_statistics: bool,
 }
 
 /// Guesses about a column over its whole table, which only choose how to fetch it.
@@ -74,6 +76,7 @@ impl ScanSpec {
             summary_keys: None,
             schema_check: None,
             store_clock: None,
+            ignores_statistics: false,
         })
     }
 

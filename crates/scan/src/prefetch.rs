@@ -130,6 +130,7 @@ impl Scan {
             drop(waiting);
             footer.written.iter().try_for_each(|written| written.check(accepted))?;
             spec.schema_check.iter().try_for_each(|check| check.apply(&data, &footer))?;
+            let footer = if spec.ignores_statistics { Arc::new(footer.without_statistics()) } else { footer };
             OpenFile::keeping(spec.columns.clone(), data, (footer, whole))
         };
         self.exec.reader.start(is_cached, open).map_err(external)

@@ -38,8 +38,16 @@ pub fn infer_type(column: &str, values: &[&str]) -> DataType {
     } else {
         return DataType::Utf8View;
     };
-    let are_distinct = values.iter().map(|text| value(Some(text), &inferred).ok()).all_unique();
-    if are_distinct { inferred } else { DataType::Utf8View }
+    if stay_distinct(values, &inferred) { inferred } else { DataType::Utf8View }
+}
+
+/// The type of number that these values would have if leading zeros did not count.
+pub fn type_without_zeros(values: &[&str]) -> Option<DataType> {
+    number_type(values).filter(|number| stay_distinct(values, number))
+}
+
+fn stay_distinct(values: &[&str], data_type: &DataType) -> bool {
+    values.iter().map(|text| value(Some(text), data_type).ok()).all_unique()
 }
 
 fn has_leading_zero(value: &str) -> bool {

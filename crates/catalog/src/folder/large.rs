@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use holdfast_plan::split::keep_by_constants;
@@ -100,6 +101,10 @@ impl Snapshot for LargeFolder {
 
     fn file_schemas(&self) -> Vec<FileSchema> {
         self.sample.file_schemas()
+    }
+
+    fn padded_numbers(&self) -> Vec<(String, DataType)> {
+        self.sample.padded_numbers_in(self.files.iter())
     }
 
     fn partition_columns(&self) -> Vec<usize> {

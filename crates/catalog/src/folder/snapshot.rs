@@ -104,6 +104,19 @@ impl FolderSnapshot {
         Pruned { splits, clusterings: read.iter().map(clustering).collect() }
     }
 
+    /// [`Snapshot::padded_numbers`] of a table with these files, and with columns like this snapshot's.
+    pub(super) fn padded_numbers_in<'a>(
+        &self,
+        files: impl Iterator<Item = &'a Arc<DataFile>> + Clone,
+    ) -> Vec<(String, DataType)> {
+        let is_stored = |column: &TableColumn| self.footers().any(|it| column.identity.find(it.fields()).is_some());
+        let as_number = |column: &TableColumn| {
+            let values = files.clone().filter_map(|file| file.constant(column)?.try_as_str()?).unique().collect_vec();
+            Some((column.field.name().clone(), hive::type_without_zeros(&values)?))
+        };
+        self.columns.iter().filter(|column| !is_stored(column)).filter_map(as_number).collect()
+    }
+
     pub fn footers(&self) -> impl Iterator<Item = &Arc<Footer>> {
         self.files.iter().map(|file| &file.footer)
     }
@@ -146,6 +159,10 @@ impl Snapshot for FolderSnapshot {
         });
         let times = times.into_grouping_map().reduce(|a, _, b| (a.0.min(b.0), a.1.max(b.1)));
         times.into_iter().map(|(fields, (first_ms, last_ms))| FileSchema { fields, first_ms, last_ms }).collect()
+    }
+
+    fn padded_numbers(&self) -> Vec<(String, DataType)> {
+        self.padded_numbers_in(self.files.iter().map(|file| &file.data))
     }
 
     fn partition_columns(&self) -> Vec<usize> {

@@ -6,6 +6,7 @@ use super::number::loses_digits;
 use super::reader::{Malformed, Read, Reader, Token};
 use super::text::Text;
 use crate::cast::floats::{Float, java_float};
+use crate::escaped_text::STAND_INS;
 
 /// A deeper document is not copied or built, which is also Trino's limit.
 pub const MAX_DEPTH: usize = 1000;
@@ -38,7 +39,8 @@ fn code_unit(out: &mut String, unit: u16) {
 }
 
 fn characters(out: &mut String, text: &str, astral: Astral) {
-    let needs_escape = |c: char| c < ' ' || c == '"' || c == '\\' || (c > '\u{ffff}' && astral == Astral::Escaped);
+    let is_astral = |c: char| c > '\u{ffff}' && !STAND_INS.contains(&c);
+    let needs_escape = |c: char| c < ' ' || c == '"' || c == '\\' || (is_astral(c) && astral == Astral::Escaped);
     let mut written = 0;
     for (at, character) in text.char_indices().filter(|&(_, character)| needs_escape(character)) {
         out.push_str(&text[written..at]);

@@ -39,7 +39,9 @@ impl ScanExec {
         manifests: Vec<ManifestRef>,
         context: &TaskContext,
     ) -> DataFusionResult<BoxStream<'static, DataFusionResult<RecordBatch>>> {
-        let pruner = Pruner::new(&schema_of(self.spec.columns.iter()), self.filters.iter().chain(&self.hints));
+        let has_bounds = matches!(action.source, ManifestSource::Iceberg(_));
+        let filters = self.filters.iter().chain(&self.hints).filter(|_| !(has_bounds && self.spec.ignores_statistics));
+        let pruner = Pruner::new(&schema_of(self.spec.columns.iter()), filters);
         let search = Search { exec: self.clone(), pruner, action: action.clone(), manifests };
         let batches = match &action.source {
             ManifestSource::Iceberg(table) => {

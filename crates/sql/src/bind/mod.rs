@@ -119,6 +119,8 @@ struct Binder<'a> {
     lambda_bytes: usize,
     /// Whether the statement or the view that is being bound names `"$path"`. Only then do its tables get that column.
     names_path: bool,
+    /// Whether the view that is being bound takes a partition such as `zip=007` for a number.
+    drops_zeros: bool,
     signature: Option<Box<Signature>>,
 }
 
@@ -158,6 +160,7 @@ impl<'a> Binder<'a> {
             block: Block::default(),
             lambda_bytes: 0,
             names_path: false,
+            drops_zeros: false,
             signature: None,
         }
     }
@@ -176,7 +179,7 @@ impl<'a> Binder<'a> {
         let own = std::mem::replace(self, Self::with_ids(self.tables, self.context, ColumnIds::default()));
         let mut inner = Binder { context, ..own };
         let bound = bind(&mut inner);
-        let Binder { ids, ctes, functions, block, lambda_bytes, names_path, signature, .. } = inner;
+        let Binder { ids, ctes, functions, block, lambda_bytes, names_path, drops_zeros, signature, .. } = inner;
         *self = Self {
             context: self.context,
             tables: self.tables,
@@ -186,6 +189,7 @@ impl<'a> Binder<'a> {
             block,
             lambda_bytes,
             names_path,
+            drops_zeros,
             signature,
         };
         bound

@@ -59,12 +59,18 @@ impl Binder<'_> {
         let missing = || SqlError::new(ErrorCode::TableNotFound, name.span(), format!("table '{name}' does not exist"));
         let mention = self.mention(table)?;
         let pinned = self.tables.get(&mention).ok_or_else(missing)?;
+        // That is for the view's own tables, and not for those of its rules or of other views.
+        let drops_zeros = std::mem::take(&mut self.drops_zeros);
         let mut relation = match &pinned.expansion {
             Some(expansion) => self.expand(pinned, expansion, name.span())?,
             None => self.scan(pinned, name.span())?,
         };
         if let Some(policy) = &pinned.policy {
             relation = self.apply_policy(relation, policy, &pinned.path, name.span())?;
+        }
+        self.drops_zeros = drops_zeros;
+        if drops_zeros {
+            relation = self.without_zeros(relation, pinned)?;
         }
         if let Some(signature) = &mut self.signature {
             signature.note_table(&pinned.path, &relation.fields);

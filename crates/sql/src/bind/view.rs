@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use holdfast_catalog::View;
+use holdfast_catalog::{View, padded_numbers_of};
 use holdfast_functions::types::can_coerce;
 use holdfast_functions::{Context, RowField, Type, cast};
 use holdfast_protocol::QueryError;
@@ -12,7 +12,7 @@ use super::join_words::in_only_reading;
 use super::relation::names_path;
 use super::scope::{Field, Relation, Scope};
 use super::{Binder, PinnedTable, PinnedTables, Result, invalid};
-use crate::plan::behind_barrier;
+use crate::plan::{behind_barrier, build};
 use crate::syntax::SqlError;
 use crate::syntax::ast::{Ident, Query, Span};
 
@@ -49,15 +49,23 @@ impl<'a> Binder<'a> {
         let (name, declared) = (named.path.join("."), &expansion.view.columns);
         let is_barrier = named.is_barrier();
         let unusable = |why: &str| invalid(span, format!("the view {name} is {why}"));
-        let bound = in_only_reading(&expansion.query, |query| {
-            let rows = self.query(query, &Scope::EMPTY).map_err(|error| {
-                let error = QueryError::new(error.code, error.message);
-                let error = if is_barrier { error.concealed() } else { error };
-                SqlError::new(error.code, span, format!("in the view {name}: {}", error.message))
-            })?;
-            let stale = || unusable("stale: its query now gives other columns; create it again");
-            Ok((shown_types(&rows.fields, declared).ok_or_else(stale)?, rows))
-        });
+        let mut bind = |drops_zeros| {
+            in_only_reading(&expansion.query, |query| {
+                (self.drops_zeros, self.ctes) = (drops_zeros, Vec::new());
+                let rows = self.query(query, &Scope::EMPTY).map_err(|error| {
+                    let error = QueryError::new(error.code, error.message);
+                    let error = if is_barrier { error.concealed() } else { error };
+                    SqlError::new(error.code, span, format!("in the view {name}: {}", error.message))
+                })?;
+                let stale = || unusable("stale: its query now gives other columns; create it again");
+                Ok((shown_types(&rows.fields, declared).ok_or_else(stale)?, rows))
+            })
+        };
+        // A folder's `zip` is a number until a partition has a leading zero, and was one even then until 0.3. A view that
+        // was made for the number keeps it.
+        let has_zeros = || expansion.tables.values().any(|table| !padded_numbers_of(&*table.provider).is_empty());
+        let bound = bind(false).or_else(|error| if has_zeros() { bind(true).or(Err(error)) } else { Err(error) });
+        self.drops_zeros = false;
         (self.context, self.tables, self.names_path, self.ctes) = outer;
         self.functions = outer_functions;
 
@@ -75,6 +83,25 @@ impl<'a> Binder<'a> {
             (field.name, field.table) = (Some(Ident::new(name, span)), Arc::clone(&named.path));
         }
         Ok(relation)
+    }
+
+    /// The rows of `table`, with numbers for the partitions that are text only for their leading zeros.
+    pub(super) fn without_zeros(
+        &mut self,
+        Relation { plan, mut fields }: Relation,
+        table: &PinnedTable,
+    ) -> Result<Relation> {
+        let mut numbers = Vec::new();
+        for (name, data_type) in padded_numbers_of(&*table.provider) {
+            let is_named = |field: &&mut Field| field.name.as_ref().is_some_and(|it| it.name == name.to_lowercase());
+            let Some((field, ty)) = fields.iter_mut().find(is_named).zip(Type::from_arrow(&data_type)) else {
+                continue;
+            };
+            let number = cast::cast(field.value(), &ty, self.context)?;
+            (field.column, field.ty) = (self.ids.fresh("number"), ty);
+            numbers.push((field.column.clone(), number.expr));
+        }
+        Ok(Relation { plan: build::extend(plan, numbers)?, fields })
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use datafusion::catalog::TableProvider;
 use futures::future::{BoxFuture, try_join_all};
-use holdfast_catalog::{MetadataTable, SYSTEM_CATALOG, Selection, TableName, View, has_files};
+use holdfast_catalog::{MetadataTable, SYSTEM_CATALOG, Selection, TableName, View, has_files, with_statistics_ignored};
 use holdfast_functions::Context;
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
@@ -117,6 +117,8 @@ impl Pins<'_> {
                 let message = not_found(name, reader.user).await?;
                 return Err(conceal(SqlError::new(ErrorCode::TableNotFound, mention.name.span(), message).render(sql)));
             };
+            let ignores_statistics = reader.user.guards().is_some_and(|it| it.ignore_statistics(name));
+            let provider = if ignores_statistics { with_statistics_ignored(provider) } else { provider };
             let path = [&name.catalog, &name.schema, &mention.name.last().name].map(String::clone).into();
             let columns = provider.schema().fields().iter().map(|field| field.name().to_lowercase()).collect_vec();
             let is_sealed = tables.seals(name) || reader.user.seals(name);

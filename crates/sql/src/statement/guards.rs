@@ -1,4 +1,4 @@
-//! The session properties that refuse a statement while it is planned.
+//! The session properties that refuse a statement, or change how it reads a catalog's tables, while it is planned.
 //!
 //! They travel among a submission's limits, and are checked for every statement, before any work can be reused.
 
@@ -17,6 +17,9 @@ use crate::{Tables, classify, limits, reads};
 const FILTER_REQUIRED: &str = "query_partition_filter_required";
 /// A JSON array. Unless it is empty, a filter is required in these schemas only.
 pub(super) const FILTERED_SCHEMAS: &str = "query_partition_filter_required_schemas";
+// It gains right answers from files whose bounds are wrong. It is off by default, since every row group is then read. Set it
+// to read or copy such files. See journal/bugs/tables-damage-that-looks-sound.md.
+pub(super) const IGNORE_STATISTICS: &str = "parquet_ignore_statistics";
 
 /// A session's limits, by the names of their properties. `CATALOG.NAME` is for one catalog, and `NAME` for all others.
 #[derive(Clone, Copy)]
@@ -31,16 +34,27 @@ impl Guards<'_> {
             .try_for_each(|(catalog, _)| check_catalog(catalog, tables))
     }
 
+    fn get(&self, table: &TableName, name: &str) -> Option<&String> {
+        self.0.get(&format!("{}.{name}", table.catalog)).or(self.0.get(name))
+    }
+
+    fn is_set(self, table: &TableName, name: &str) -> bool {
+        self.get(table, name).is_some_and(|value| value.eq_ignore_ascii_case("true"))
+    }
+
+    pub(crate) fn ignore_statistics(self, table: &TableName) -> bool {
+        self.is_set(table, IGNORE_STATISTICS)
+    }
+
     pub(crate) fn require_partition_filter(self, table: &TableName) -> bool {
-        let get = |name: &str| self.0.get(&format!("{}.{name}", table.catalog)).or(self.0.get(name));
-        let schemas = get(FILTERED_SCHEMAS).and_then(|list| schemas(list)).unwrap_or_default();
-        get(FILTER_REQUIRED).is_some_and(|value| value.eq_ignore_ascii_case("true"))
+        let schemas = self.get(table, FILTERED_SCHEMAS).and_then(|list| schemas(list)).unwrap_or_default();
+        self.is_set(table, FILTER_REQUIRED)
             && (schemas.is_empty() || schemas.iter().any(|schema| schema.to_lowercase() == table.schema))
     }
 }
 
 pub fn is_guard(name: &str) -> bool {
-    matches!(name.rsplit('.').next(), Some(FILTER_REQUIRED | FILTERED_SCHEMAS))
+    matches!(name.rsplit('.').next(), Some(FILTER_REQUIRED | FILTERED_SCHEMAS | IGNORE_STATISTICS))
 }
 
 /// Fails if a guard's value makes no sense.

@@ -24,12 +24,11 @@ const NOT_ENFORCED: [(&str, &str); 6] = [
 ];
 
 /// Properties that change what a statement gives or does. Each has the one value that says what happens here, if any does.
-const UNCHANGEABLE: [(&str, Option<&str>); 7] = [
+const UNCHANGEABLE: [(&str, Option<&str>); 6] = [
     ("omit_datetime_type_precision", Some("false")),
     (".ignore_absent_partitions", Some("false")),
     (".insert_existing_partitions_behavior", Some("append")),
     (".orc_use_column_names", None),
-    (".parquet_ignore_statistics", Some("false")),
     (".parquet_use_column_names", Some("true")),
     (".timestamp_precision", None),
 ];
@@ -63,7 +62,12 @@ pub fn ignore(name: &str, value: &str) -> Result<Ignored, QueryError> {
     let key = key.trim_start_matches('.');
     let is_meant =
         |own: &&str| own.len().abs_diff(key.len()) <= MOST_TYPOS && strsim::osa_distance(own, key) <= MOST_TYPOS;
-    match PROPERTIES.iter().map(|[own, ..]| *own).chain([guards::FILTERED_SCHEMAS]).find(is_meant) {
+    match PROPERTIES
+        .iter()
+        .map(|[own, ..]| *own)
+        .chain([guards::FILTERED_SCHEMAS, guards::IGNORE_STATISTICS])
+        .find(is_meant)
+    {
         Some(own) => {
             Err(QueryError::new(ErrorCode::BadRequest, format!("{}; did you mean {own}?", unknown(name).message)))
         }
