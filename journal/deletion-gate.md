@@ -47,9 +47,9 @@ A path of the table itself that seems to lie outside its folders may be a second
 
 ## What is not covered
 - [A query of a coordinator that is frozen as it accepts it](submissions-and-deletions.md) can still fail with `SNAPSHOT_GONE`.
-- A table that a `DROP` has hidden is passed over if it cannot be read, and by the `DROP` of its twin. If it is then put back, it may lack files.
+- [A hidden table](bugs/writes-hidden-table-comes-back.md) for which no running `DROP` of this cluster accounts is passed over if it cannot be read, and by the `DROP` of its twin.
 - A file that is kept for an importer after its own table was dropped is never deleted, since it lies outside the importer's folders.
-- No protocol keeps [an import](bugs/writes-import-races-a-deletion.md) apart from a deletion that has already been decided.
+- No protocol keeps [an import](bugs/writes-import-races-a-deletion.md) apart from a deletion that has already been decided. So [files wait](delayed-deletion.md).
 
 ## A test that failed now and then
 The tests of REST commits now empty their catalog, so that each `DROP` has few tables to load. Their shared collector then searches the whole catalog for the tables that have gone.

@@ -1,5 +1,6 @@
 """No statement or collector deletes a file that a table or a query needs, and true garbage goes all the same."""
 
+import functools
 import itertools
 import os
 import random
@@ -19,7 +20,8 @@ from harness.known_issues import outcome
 from harness.services import emulators
 from harness.services.gateway import Answer
 from harness.system.files import matches
-from harness.workloads.lake import ALWAYS, Lake, lake_cluster
+from harness.workloads import lake as workload
+from harness.workloads.lake import ALWAYS, Lake
 from harness.workloads.shared_files import files_below, import_files, needed_files, on_disk
 from tests.faults.test_rest_commits import kill_owner_at, replace_owner
 
@@ -29,6 +31,8 @@ ORPHANS = "EXECUTE remove_orphan_files"
 NO_GC = "WITH (extra_properties = MAP(ARRAY['gc.enabled'], ARRAY['false']))"
 OWN_FILE = r"(metadata|data|data/[0-9a-f]{32})/[^/]+\.(avro|parquet)"
 ONE = pa.table({"n": pa.array([1], pa.int32())})
+# With a delay, a file would still be there when a test looks, whatever the gate had decided.
+lake_cluster = functools.partial(workload.lake_cluster, deletion_delay_seconds=0)
 
 
 @pytest.fixture(scope="module")
@@ -607,3 +611,65 @@ def test_lost_files_go_after_a_denial_that_outlasts_their_query(tmp_path, iceber
         is_over.set()
         wait_until(lambda: not matches(folder, f"**/{lost}"), "the lost file to go")
         assert lake.contents() == {"t": [1]}
+
+
+def test_a_table_of_an_earlier_release_keeps_its_metadata_files_whatever_its_folders_name(lake, tmp_path):
+    """`t` is as 0.3 has left it on a server that names folders by UUID. `u` is another engine's."""
+    properties = {"write.metadata.delete-after-commit.enabled": "true", "write.metadata.previous-versions-max": "1"}
+    create(lake, "t", location=f"file://{tmp_path}/folder")
+    create(lake, "u", properties=properties)
+    lake.direct("INSERT INTO t VALUES 1")
+    lake.table().transaction().set_properties(properties).commit_transaction()
+    twin = lake.other.register_table((lake.schema, "twin"), lake.table().metadata_location)
+    lake.direct(*["INSERT INTO t VALUES 2"] * 3, *["INSERT INTO u VALUES 2"] * 2)
+    assert on_disk(twin.metadata_location).exists()
+    assert load(lake, "u").properties.items() >= properties.items()
+
+
+@pytest.mark.parametrize("statement", ["DROP TABLE t", f"ALTER TABLE t {EXPIRE}"])
+def test_the_files_of_a_hive_partition_outside_its_tables_folder_stay(tmp_path, iceberg_rest, statement):
+    iceberg_rest.clear()
+    with (
+        emulators.moto(tmp_path) as url,
+        lake_cluster(tmp_path / "c", iceberg_rest.url, more_catalogs=[f"g=glue://us-east-1?endpoint={url}"]) as own,
+    ):
+        keys = {"aws_access_key_id": "key", "aws_secret_access_key": "not-a-secret"}
+        lake, glue = Lake(*own, iceberg_rest.pyiceberg()), boto3.client("glue", "us-east-1", endpoint_url=url, **keys)
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        [shared] = (data := on_disk(lake.table().location()) / "data").rglob("*.parquet")
+        lake.direct("INSERT INTO t VALUES 2", "TRUNCATE TABLE t")
+        columns, day = [{"Name": "n", "Type": "int"}], [{"Name": "day", "Type": "string"}]
+        descriptor = {"Location": f"file://{tmp_path}/hive", "Columns": columns}
+        glue.create_database(DatabaseInput={"Name": "db"})
+        table = {"Name": "h", "StorageDescriptor": descriptor, "PartitionKeys": day}
+        glue.create_table(DatabaseName="db", TableInput=table)
+        partition = {"Values": ["1"], "StorageDescriptor": descriptor | {"Location": f"file://{shared.parent}"}}
+        glue.create_partition(DatabaseName="db", TableName="h", PartitionInput=partition)
+        assert lake.run(statement) == "complete"
+        wait_until(lambda: files_below(data) <= {shared}, "the other file to go")
+        assert shared.exists()
+
+
+@pytest.mark.parametrize("hidden", ["twin", "denied importer"])
+def test_a_table_that_a_drop_has_hidden_and_puts_back_has_its_files(tmp_path, iceberg_rest, hidden):
+    def drop_its_source_and_deny(request):
+        if not endings:
+            if hidden != "twin":
+                lake.gateway.on(r"^GET \S+/tables/held ", lambda it: deny(it) if not endings else it.forward(), ALWAYS)
+            endings.append(lake.ending(lake.submit("DROP TABLE t", "direct")))
+        return deny(request)
+
+    iceberg_rest.clear()
+    # Only the gateway can deny a table, so the check must not see it through the other catalog.
+    with lake_cluster(tmp_path, iceberg_rest.url, assume_unshared="direct") as own:
+        lake, endings = Lake(*own, iceberg_rest.pyiceberg()), []
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        if hidden == "twin":
+            lake.other.register_table((lake.schema, "u"), lake.table().metadata_location)
+        else:
+            import_files(create(lake, "u"), lake.table())
+        files = needed_files([load(lake, "u")])
+        lake.gateway.on(r"^DELETE \S+/tables/", drop_its_source_and_deny, ALWAYS)
+        assert (lake.run("DROP TABLE u"), endings) == ("PERMISSION_DENIED", ["complete"])
+        wait_until(lambda: len(lake.other.list_namespaces()) == 1, "the drop of the source to be finished")
+        assert not missing(files)

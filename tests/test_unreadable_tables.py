@@ -12,9 +12,19 @@ import requests
 from harness import wait_until
 from harness.services.gateway import Answer, Gateway
 from harness.services.s3 import s3_env
-from harness.workloads.lake import ALWAYS, Lake, lake_cluster
+from harness.workloads.lake import ALWAYS, Lake
 from harness.workloads.shared_files import files_below, import_files, needed_files, on_disk
-from tests.test_shared_files import EXPIRE, ONE, ORPHANS, create, create_in_warehouse, deny, missing, plant_orphan
+from tests.test_shared_files import (
+    EXPIRE,
+    ONE,
+    ORPHANS,
+    create,
+    create_in_warehouse,
+    deny,
+    lake_cluster,
+    missing,
+    plant_orphan,
+)
 
 pytestmark = pytest.mark.xdist_group("unreadable_tables")
 
@@ -343,3 +353,32 @@ def test_a_disk_whose_first_table_came_after_the_start_is_missed_too(tmp_path, i
         root.unlink()
         root.symlink_to(empty)
         assert (lake.run(f"ALTER TABLE t {EXPIRE}"), missing(all_files)) == ("CORRUPT_FILE", set())
+
+
+@pytest.mark.parametrize("mount_point", ["empty", "with a stray folder", "of one table"])
+def test_a_disk_is_missed_by_a_coordinator_that_has_started_without_it(tmp_path, iceberg_rest, mount_point):
+    """A link that leads to one file system or another stands in for the mount."""
+
+    def mount(target):
+        link.unlink(missing_ok=True)
+        link.symlink_to(target)
+
+    iceberg_rest.clear()
+    root, disk, bare = tmp_path / "tables", tmp_path / "disk", tempfile.TemporaryDirectory(dir="/dev/shm")
+    link = root / "u" if mount_point == "of one table" else root
+    disk.mkdir(), link.parent.mkdir(exist_ok=True), mount(disk)
+    with bare, lake_cluster(tmp_path / "cluster", iceberg_rest.url, more_catalogs=[f"files={root}"]) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        importer, imported, all_files = source_with_an_importer(lake, location=f"file://{root}/u")
+        lake.other.drop_table(importer.name())
+        # A longer name is that of a file which is still being written.
+        notes = lake.cluster.folder / "store/cluster"
+        wait_until(lambda: list(notes.glob("mounts-" + "?" * 32)), "a sweep to see the table")
+        lake.cluster.coordinators[0].kill()
+        mount(bare.name)
+        if mount_point == "with a stray folder":
+            (root / "stray").mkdir()
+        lake.cluster.add_coordinator()
+        assert (lake.run(f"ALTER TABLE t {EXPIRE}"), missing(all_files)) == ("CORRUPT_FILE", set())
+        mount(disk)
+        assert (lake.run(f"ALTER TABLE t {EXPIRE}"), missing(all_files)) == ("complete", all_files - imported)

@@ -1,4 +1,4 @@
-# A table that imports or registers files just as they are being deleted is left without them
+# An import that takes longer than the deletion delay loses the files that were dropped or expired meanwhile
 Kind: loss. State: open.
 
 **Found by** a review of [the deletion gate](../deletion-gate.md).
@@ -7,10 +7,14 @@ Kind: loss. State: open.
 
 **Cause.** An importer announces nothing before its commit, and checks nothing after it. It is always another engine: Holdfast has no statement that imports or registers a file.
 
-**Fix.** In part. A check of the other tables that takes over three seconds is repeated, so that reading all their manifests no longer widens the gap. No deleter can close it: up to the deletion, all that it can see is the same
-whether or not an import is about to be committed. Only a delay would help, which a warehouse's `DROP` has. An expiry promises that its files are gone when it ends.
+**Fix.** In part. The files of a `DROP` or an expiry [wait for an hour](../delayed-deletion.md), and the other tables are then checked again.
 
-**Workaround.** Set `gc.enabled = false` on the source until the import has ended.
+What is left takes an import that began before the statement and commits after the delay. There is no delay with a threshold of `0s`, on SeaweedFS, which deletes a table's folder as it forgets the table, and where only the catalog may delete.
+No engine can do better: up to the deletion, all that it can see is the same whether or not an import is about to be committed.
+
+**Workaround.** Raise `--deletion-delay-seconds`, or set `gc.enabled = false` on the source until the import has ended.
 
 **Test.** `tests/known_issues/test_files.py::test_files_that_are_imported_while_their_purge_is_on_its_way_stay`. For what is fixed:
+`tests/test_delayed_deletion.py::test_files_that_are_imported_after_their_tables_drop_stay_and_the_others_go`,
+`tests/test_delayed_deletion.py::test_files_that_are_imported_after_their_expiry_stay_and_the_others_go`,
 `tests/test_shared_files.py::test_an_import_during_a_slow_check_of_the_other_tables_is_seen`

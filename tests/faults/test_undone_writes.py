@@ -15,10 +15,13 @@ from tests.faults.test_restored_writes import REST_COMMIT, WRITES, Backup, Scene
 from tests.test_shared_files import create
 
 
-def test_a_table_that_has_been_purged_is_not_created_again(iceberg_rest, tmp_path):
+@pytest.mark.parametrize("delay", [0, 3600])
+def test_a_table_that_has_been_purged_is_not_created_again(iceberg_rest, tmp_path, delay):
+    """While its files wait, its manifest list is still a lease on them."""
     scene = Scene(tmp_path, iceberg_rest.url, "create")
+    scene.env["HOLDFAST_DELETION_DELAY_SECONDS"] = str(delay)
     scene.run("DROP TABLE t")
-    with scene.restored(workers=1) as client:
+    with scene.restored(workers=1, may_defer=delay > 0) as client:
         assert client.wait_ended("w")["error"]["code"] == "COMMIT_UNKNOWN"
         assert scene.query(client, "SHOW TABLES") == []
 

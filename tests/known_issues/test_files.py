@@ -1,7 +1,6 @@
 """What a deletion of files cannot know of other tables."""
 
 import shutil
-import uuid
 
 import pyarrow.parquet as pq
 import pytest
@@ -19,13 +18,15 @@ from tests.test_valid_writes import read_beside_a_cascade_on_seaweedfs
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-import-races-a-deletion.md")
 def test_files_that_are_imported_while_their_purge_is_on_its_way_stay(tmp_path, iceberg_rest):
+    """The import outlasts the deletion delay."""
+
     def import_first(request):
         import_files(create(lake, "u"), source)
         imported.update(needed_files([load(lake, "u")]))
         return request.forward()
 
     iceberg_rest.clear()
-    with scene(), lake_cluster(tmp_path, iceberg_rest.url) as own:
+    with scene(), lake_cluster(tmp_path, iceberg_rest.url, deletion_delay_seconds=0) as own:
         lake, imported = Lake(*own, iceberg_rest.pyiceberg()), set()
         lake.direct("CREATE TABLE t AS SELECT 1 AS n")
         source = lake.table()
@@ -104,6 +105,8 @@ def test_a_table_whose_folder_has_been_deleted_can_be_dropped(iceberg_rest, tmp_
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-empty-mount-point-of-tables.md")
 def test_an_importer_in_a_folder_of_tables_that_is_not_mounted_keeps_its_files(tmp_path, tables, iceberg_rest):
+    """No coordinator has ever seen its disk."""
+
     iceberg_rest.clear()
     with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url, more_catalogs=[f"files={tables}"]) as own:
         lake = Lake(*own, iceberg_rest.pyiceberg())
@@ -120,7 +123,7 @@ def test_with_vended_credentials_a_dropped_tables_files_go_though_the_coordinato
 
     iceberg_rest.clear()
     option = "?vended-credentials=true"
-    with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url + option) as own:
+    with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url + option, deletion_delay_seconds=0) as own:
         lake = Lake(*own, iceberg_rest.pyiceberg())
         pq.write_table(ONE, imported := tmp_path / "imported.parquet")
         create(lake, "t").add_files([str(imported)])
@@ -133,16 +136,32 @@ def test_with_vended_credentials_a_dropped_tables_files_go_though_the_coordinato
     assert missing(files) == files - {imported}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-old-table-loses-metadata-files.md")
-def test_a_table_of_an_earlier_release_keeps_its_metadata_files_whatever_its_folders_name(tmp_path, iceberg_rest):
-    """The table is as 0.3 has left it on a server that names folders by UUID."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-expiry-cannot-give-a-tag-back.md")
+def test_a_tag_that_is_made_during_an_expiry_stays_though_the_catalog_then_refuses_commits(tmp_path, iceberg_rest):
+    def tag_first(request):
+        lake.table().manage_snapshots().create_tag(lake.table().history()[0].snapshot_id, "audit").commit()
+        lake.gateway.on("^POST ", deny, ALWAYS)
+        return request.forward()
 
-    with scene(), lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
+    iceberg_rest.clear()
+    with scene(), lake_cluster(tmp_path, iceberg_rest.url) as own:
         lake = Lake(*own, iceberg_rest.pyiceberg())
-        properties = {"write.metadata.delete-after-commit.enabled": "true", "write.metadata.previous-versions-max": "1"}
-        create(lake, "t", location=f"file://{tmp_path}/{uuid.uuid4()}", properties=properties)
-        lake.direct("INSERT INTO t VALUES 1")
-        twin = lake.other.register_table((lake.schema, "twin"), lake.table().metadata_location)
-        lake.direct(*["INSERT INTO t VALUES 2"] * 3)
-        lake.other.drop_table(twin.name())
-    assert on_disk(twin.metadata_location).exists()
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n", "CREATE OR REPLACE TABLE t AS SELECT 2 AS n")
+        lake.gateway.on("^POST .*remove-snapshots", tag_first)
+        assert lake.run(f"ALTER TABLE t {EXPIRE}") == "COMMIT_UNKNOWN"
+        references = lake.table().refs()
+    assert "audit" in references
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-hidden-table-comes-back.md")
+def test_a_twin_that_another_cluster_hides_and_puts_back_has_its_files(tmp_path, iceberg_rest):
+    iceberg_rest.clear()
+    with scene(), lake_cluster(tmp_path, iceberg_rest.url, deletion_delay_seconds=0) as own:
+        lake, holding = Lake(*own, iceberg_rest.pyiceberg()), f"holdfast_private_{'0' * 32}"
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        files = needed_files([lake.other.register_table((lake.schema, "u"), lake.table().metadata_location)])
+        lake.other.create_namespace(holding)
+        lake.other.rename_table((lake.schema, "u"), (holding, "held"))
+        assert lake.run("DROP TABLE t") == "complete"
+        lake.wait_until_tidy()
+    assert not missing(files)

@@ -1,6 +1,7 @@
 //! From a table's name to a snapshot of it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
@@ -66,6 +67,8 @@ pub struct Catalog {
     pub(crate) neighbours: Neighbours,
     /// The warehouse that records this catalog's statements, if it keeps no record of its own.
     pub(crate) witness: Option<Arc<Witness>>,
+    /// See [`Self::deletion_delay`].
+    pub(crate) deletion_delay: Duration,
     /// Present if the metastore is a server.
     pub(crate) locations: Option<Arc<ServerLocations>>,
     /// By schema and name. A metastore is asked with the cluster's own credentials, so its answer is the same for all
@@ -82,15 +85,8 @@ impl Catalog {
     ) -> Self {
         let witness = witness.filter(|_| metastore.is_server());
         let locations = metastore.is_server().then(|| Arc::new(ServerLocations::new(metastore.clone())));
-        Self {
-            metastore,
-            readers,
-            neighbours,
-            witness,
-            locations,
-            turns: Turns::default(),
-            definitions: SharedLooks::default(),
-        }
+        let (turns, deletion_delay, definitions) = Default::default();
+        Self { metastore, readers, neighbours, witness, deletion_delay, locations, turns, definitions }
     }
 
     pub(crate) fn packing_footers_in(mut self, store: Arc<dyn ObjectStore>) -> Self {

@@ -131,6 +131,26 @@ impl Catalogs {
         Ok(self)
     }
 
+    /// Makes the files that a `DROP` or an expiry frees wait so long before they are deleted.
+    pub fn delaying_deletion(mut self, delay: Duration) -> Self {
+        self.by_name.values_mut().for_each(|catalog| catalog.deletion_delay = delay);
+        self
+    }
+
+    /// Without this, a table whose disk is not mounted is taken to have been removed.
+    pub fn noting_mounts_in(self, store: &Arc<dyn ObjectStore>) -> Self {
+        self.metastores.0.values().filter_map(|it| it.mounts()).for_each(|it| it.remember_in(store.clone()));
+        self
+    }
+
+    /// Notes on which disk each table in a folder of tables is.
+    pub async fn note_mounts(&self) -> Result<()> {
+        for mounts in Vec::from_iter(self.metastores.0.values().filter_map(|it| it.mounts())) {
+            mounts.note().await?;
+        }
+        Ok(())
+    }
+
     /// Shares the footers of large tables with other coordinators, and with later ones.
     pub fn packing_footers_in(self, store: &Arc<dyn ObjectStore>) -> Self {
         let by_name = self.by_name.into_iter().map(|(name, catalog)| (name, catalog.packing_footers_in(store.clone())));

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_catalog::{Deletion, InUse, Intent, LiveWrite, Queries};
 use holdfast_ledger::{Found, Ledger};
-use holdfast_protocol::{ErrorCode, NodeId, QueryError};
+use holdfast_protocol::{Change, ErrorCode, NodeId, QueryError, QueryLog};
 use moka::sync::Cache;
 use parking_lot::Mutex;
 
@@ -89,6 +89,16 @@ impl Queries for LiveQueries<'_> {
     async fn in_use(&self, intent: &Intent) -> Result<InUse, QueryError> {
         self.of_accepted(intent).await
     }
+
+    async fn running_drops(&self) -> Result<Vec<Intent>, QueryError> {
+        let mut drops = Vec::new();
+        for log in self.running().await? {
+            if let Some(change) = log.acceptance.change.as_ref().filter(|it| !it.has_rows) {
+                drops.extend(Some(self.intent(&log, change).await?).filter(Intent::drops));
+            }
+        }
+        Ok(drops)
+    }
 }
 
 impl<'a> LiveQueries<'a> {
@@ -105,21 +115,35 @@ impl<'a> LiveQueries<'a> {
         self.of_accepted(own).await
     }
 
-    async fn of_accepted(&self, own: &Intent) -> Result<InUse, QueryError> {
-        let (live, mut in_use) = (self.ledger.live_queries().await?, InUse::default());
+    async fn running(&self) -> Result<Vec<Arc<QueryLog>>, QueryError> {
+        let (live, mut logs) = (self.ledger.live_queries().await?, Vec::new());
         let reads = Vec::from_iter(live.iter().map(|query| self.logs.read_at_least_outline(&query.id)));
         let mut reads = stream::iter(reads).buffer_unordered(READS_AT_ONCE);
         while let Some(found) = reads.try_next().await? {
-            let Found::Query(reading) = found else { continue };
-            let (log, accepted) = (&reading.log, &reading.log.acceptance);
-            if log.ending.is_some() || accepted.change.as_ref().is_some_and(|change| change.token == own.token) {
+            if let Found::Query(reading) = found
+                && reading.log.ending.is_none()
+            {
+                logs.push(reading.log.clone());
+            }
+        }
+        Ok(logs)
+    }
+
+    async fn intent(&self, log: &QueryLog, change: &Change) -> Result<Intent, QueryError> {
+        let lost = || QueryError::new(ErrorCode::StoreUnavailable, "the store has lost the intent of a running write");
+        self.commits.intent(&log.id, change).await?.ok_or_else(lost)
+    }
+
+    async fn of_accepted(&self, own: &Intent) -> Result<InUse, QueryError> {
+        let mut in_use = InUse::default();
+        for log in self.running().await? {
+            let accepted = &log.acceptance;
+            if accepted.change.as_ref().is_some_and(|change| change.token == own.token) {
                 continue;
             }
             in_use.snapshots.extend(&accepted.access.snapshots);
             let Some(change) = accepted.change.as_ref().filter(|_| !own.drops()) else { continue };
-            let lost =
-                || QueryError::new(ErrorCode::StoreUnavailable, "the store has lost the intent of a running write");
-            let intent = self.commits.intent(&log.id, change).await?.ok_or_else(lost)?;
+            let intent = self.intent(&log, change).await?;
             if intent.writes_table_of(own) {
                 let age_us = self.ledger.clock().now_us().saturating_sub(accepted.context.ledger_time_us);
                 let (snapshots, age) = (accepted.access.snapshots.clone(), Duration::from_micros(age_us.max(0) as u64));

@@ -1,16 +1,17 @@
-//! Removes the table files of attempts that lost and of writes that failed, those of dropped tables, and what a
-//! commit has left in its catalog.
+//! Removes the table files of attempts that lost and of writes that failed, those of dropped tables and expired
+//! snapshots, and what a commit has left in its catalog.
 //!
 //! Each write puts a note in the store before it is accepted, so that whichever coordinator collects can find its folder.
 //! What is garbage follows from the query's log alone, once that has ended. A worker that was paused may finish a file
 //! later still, so the folder is looked at again, ever more seldom, until the query expires. It is looked
-//! at once in any case: the ledger keeps a write's verdict until then, and for as long as a lease keeps its files.
+//! at once in any case: the ledger keeps a write's verdict until then, and for as long as a lease or
+//! [the deletion delay](holdfast_catalog::Catalog::deletion_delay) keeps its files.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use holdfast_catalog::{Catalogs, Collected, Ended, Intent};
+use holdfast_catalog::{Catalog, Catalogs, Collected, Ended, Intent};
 use holdfast_ledger::Found;
 use holdfast_protocol::{Change, ErrorCode, QueryError, QueryId, QueryLog, QueryState, keys};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
@@ -23,9 +24,7 @@ use crate::outdated_metadata::OutdatedMetadata;
 use crate::schema_room::SchemaRoom;
 use crate::service::QueryService;
 
-/// A dropped table's files stay this long, for the queries that are reading them.
-const READERS_GRACE: Duration = Duration::from_secs(3600);
-/// If it still cannot be told who else needs a dropped table's files after this long, they stay for good.
+/// If it still cannot be told who else needs some files this long after they were due, they stay for good.
 const PURGE_PATIENCE: Duration = Duration::from_hours(24);
 
 /// What is left to do for a write after a look at it. Times are on the ledger's clock.
@@ -116,7 +115,7 @@ impl Leftovers {
             sweep_each(needless, |(query, token)| async move { service.ledger.remove_verdict(&query, &token).await });
         let outcome = visited.await.and(removed.await.map_err(Into::into));
         Box::pin(self.outdated.sweep(service)).await;
-        outcome.and(listed)
+        outcome.and(listed).and(service.catalogs.note_mounts().await)
     }
 
     async fn visit(
@@ -202,16 +201,18 @@ impl Leftovers {
         // Anybody may end a write that is not prepared, but only its owner gives up the files of one that is.
         let by = (log.prepared.is_some() && !is_foreign).then_some(log.owner);
         let (memory, queries) = (&service.commits.memory, &LiveQueries::of(service));
-        let is_overdue = now_us - ended_at_us > PURGE_PATIENCE.as_micros() as i64;
+        let delay = catalog.deletion_delay(&intent);
+        let purge_at_us =
+            ended_at_us.saturating_add(delay.unwrap_or_default().as_micros().try_into().unwrap_or(i64::MAX));
+        let (is_due, is_overdue) = (now_us >= purge_at_us, now_us - purge_at_us > PURGE_PATIENCE.as_micros() as i64);
         let is_unknown = !is_foreign && log.error().is_some_and(|it| it.code == ErrorCode::CommitUnknown);
-        // A drop that ended unknown may have hidden a relation. Its own is then purged, and any other is put back.
-        let counts_as_applied = is_applied || (is_unknown && intent.drops());
         if has_verdict && log.state() != QueryState::Complete && !is_unknown && !is_foreign {
             catalog.record_giving_up(&intent).await;
         }
-        let query = &log.id;
         let ended =
-            Ended { query, is_applied: counts_as_applied, is_unknown, by, note: &log.note, is_foreign, is_overdue };
+            Ended { query: &log.id, is_applied, is_unknown, by, note: &log.note, is_foreign, is_overdue, is_due };
+        // A drop that ended unknown may have hidden a relation. Its own is then purged, and any other is put back.
+        let ended = Ended { is_applied: is_applied || (is_unknown && intent.drops()), ..ended };
         let mut next = Next::Collected(Some(again_us));
         if (is_settled || is_unknown)
             && let Err(error) = memory.run_repeatable(|| catalog.tidy(&intent, ended, queries)).await
@@ -228,35 +229,59 @@ impl Leftovers {
         if is_applied && !is_foreign {
             self.outdated.note(service, &intent, has_verdict);
         }
-        if !intent.drops() {
-            let is_garbage = |attempt| is_foreign || log.has_given_up_files_of(attempt);
-            match memory.run_repeatable(|| catalog.collect(&intent, ended, is_garbage, queries)).await? {
-                Collected::Files(removed) => (0..removed).for_each(|_| service.metrics.object_collected()),
-                Collected::NotYet => {
-                    tracing::info!(query = %log.id, "a write's files are kept for now, as a clone may commit them");
-                    next = Next::Deferred(again_us);
-                }
-            }
+        if !intent.drops() && !collect_attempts(service, catalog, &intent, log, ended).await? {
+            next = Next::Deferred(again_us);
+        }
+        if delay.is_none() {
             return Ok(next);
         }
-        let grace = READERS_GRACE.min(Duration::from_secs(service.settings.retention_seconds / 4));
-        let purge_at_us = ended_at_us.saturating_add(grace.as_micros() as i64);
-        if now_us < purge_at_us {
+        if !is_due {
             let due_us = purge_at_us.min(again_us);
-            return Ok(if counts_as_applied { Next::Deferred(due_us) } else { Next::Collected(Some(due_us)) });
+            let needs_verdict = is_applied || is_unknown || (!intent.drops() && matches!(next, Next::Deferred(_)));
+            return Ok(if needs_verdict { Next::Deferred(due_us) } else { Next::Collected(Some(due_us)) });
         }
-        if is_applied && let Err(error) = memory.run_repeatable(|| catalog.purge(&intent, queries)).await {
-            tracing::warn!(%error, target = %intent, for_good = is_overdue, "the files of a dropped table are kept");
-            if !is_overdue {
-                return Ok(Next::Deferred(again_us));
-            }
+        // An expiry that has met a damaged snapshot ends unknown, and has listed the files of the others.
+        let has_freed_files = !is_foreign && (is_applied || (is_unknown && !intent.drops()));
+        if has_freed_files && !purge(service, catalog, &intent, is_overdue).await {
+            return Ok(Next::Deferred(again_us));
         }
-        self.remove(note).await
+        if intent.drops() { self.remove(note).await } else { Ok(next) }
     }
 
     async fn remove(&self, note: &ObjectMeta) -> Result<Next, QueryError> {
         self.store.delete(&note.location).await.map(|()| Next::Collected(None)).map_err(unavailable)
     }
+}
+
+/// Removes the files of the attempts that have lost. Returns false if they have to stay for now.
+async fn collect_attempts(
+    service: &QueryService,
+    catalog: &Catalog,
+    intent: &Intent,
+    log: &QueryLog,
+    ended: Ended<'_>,
+) -> Result<bool, QueryError> {
+    let is_garbage = |attempt| ended.is_foreign || log.has_given_up_files_of(attempt);
+    let queries = &LiveQueries::of(service);
+    let collected =
+        service.commits.memory.run_repeatable(|| catalog.collect(intent, ended, is_garbage, queries)).await?;
+    match collected {
+        Collected::Files(removed) => (0..removed).for_each(|_| service.metrics.object_collected()),
+        Collected::NotYet => {
+            tracing::info!(query = %log.id, "a write's files are kept for now, as a clone may commit them")
+        }
+    }
+    Ok(matches!(collected, Collected::Files(_)))
+}
+
+/// Removes the files that a `DROP` or an expiry has freed. Returns false if that is to be tried again.
+async fn purge(service: &QueryService, catalog: &Catalog, intent: &Intent, is_overdue: bool) -> bool {
+    let queries = &LiveQueries::of(service);
+    let Err(error) = service.commits.memory.run_repeatable(|| catalog.purge(intent, queries)).await else {
+        return true;
+    };
+    tracing::warn!(%error, target = %intent, for_good = is_overdue, "the files that a statement has freed are kept");
+    is_overdue
 }
 
 /// The query and the token that a note is for, unless it is a stranger's object.

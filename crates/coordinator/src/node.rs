@@ -71,11 +71,14 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let catalogs = Catalogs::open(&settings.catalog_urls(), Some(&address))
         .and_then(|catalogs| catalogs.trusting_manifest_lists(&settings.trust_manifest_lists))
         .and_then(|catalogs| catalogs.assuming_unshared(&settings.assume_unshared))
+        .map(|catalogs| catalogs.delaying_deletion(settings.deletion_delay()))
         .map_err(StartError::Catalogs)?;
     let store = holdfast_store::open(&settings.store)?;
     let ledger = Ledger::open(&settings.ledger, store.clone())?;
-    let catalogs =
-        catalogs.packing_footers_in(&store).remembering_in(Arc::new(WarehousePositions::new(ledger.clone())));
+    let catalogs = catalogs
+        .packing_footers_in(&store)
+        .noting_mounts_in(&store)
+        .remembering_in(Arc::new(WarehousePositions::new(ledger.clone())));
 
     // If the ledger or the store is down the node starts anyway, and answers 503 until it has checked them.
     let tried = CancellationToken::new();

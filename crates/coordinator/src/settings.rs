@@ -56,6 +56,11 @@ pub struct Settings {
     #[arg(long, value_name = "CATALOG[.SCHEMA[.TABLE]]", value_delimiter = ';')]
     pub assume_unshared: Vec<String>,
 
+    /// How long the files that a DROP or an expiry frees wait before they are deleted, in case another engine is importing
+    /// them. An expiry waits no longer than its threshold. By default an hour, or a quarter of --retention-seconds if that is less.
+    #[arg(long, value_name = "SECONDS")]
+    pub deletion_delay_seconds: Option<u64>,
+
     /// The least retention_threshold that remove_orphan_files takes. No write of another engine or cluster may last as long.
     #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
     pub least_orphan_age_seconds: u64,
@@ -224,6 +229,10 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub(crate) fn deletion_delay(&self) -> Duration {
+        Duration::from_secs(self.deletion_delay_seconds.unwrap_or((self.retention_seconds / 4).min(3600)))
+    }
+
     /// For how long after a query's end its id cannot be used again.
     pub(crate) fn id_lifetime(&self) -> Duration {
         Duration::from_secs(self.retention_seconds.saturating_add(u64::from(self.tombstone_days) * 86_400))

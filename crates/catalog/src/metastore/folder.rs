@@ -1,16 +1,14 @@
 //! A folder, on disk or in a bucket, with a folder in it for each table. It has one schema.
 
 use std::fmt::Display;
-use std::os::unix::fs::MetadataExt;
 
 use async_trait::async_trait;
 use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, corrupt};
 use holdfast_tables::storage::{Storage, parse_address};
 use object_store::path::{Path, PathPart};
-use parking_lot::Mutex;
 
-use super::{Definition, Metastore, refuse_overlap};
+use super::{Definition, Metastore, Mounts, refuse_overlap};
 use crate::aliases::{Alias, Location, Matters, Place, links_in};
 use crate::{DEFAULT_SCHEMA, TableName};
 
@@ -20,8 +18,8 @@ pub struct FolderOfTables {
     storage: Storage,
     /// Whether the root was on a disk when the node started.
     was_on_disk: bool,
-    /// The device of a root on a disk, if it has had tables since the start or the latest check.
-    device_with_tables: Mutex<Option<u64>>,
+    /// For a root on a disk.
+    mounts: Option<Mounts>,
 }
 
 impl FolderOfTables {
@@ -33,29 +31,14 @@ impl FolderOfTables {
             refuse_overlap(&root, store)?;
         }
         let was_on_disk = root.volume == Volume::Disk && std::path::Path::new(&format!("/{}", root.path)).is_dir();
-        let device_with_tables = Mutex::new(was_on_disk.then(|| device_if_used(&root)).flatten());
-        Ok(Self { root, storage, was_on_disk, device_with_tables })
+        let mounts = (root.volume == Volume::Disk).then(|| Mounts::new(format!("/{}", root.path).into()));
+        Ok(Self { root, storage, was_on_disk, mounts })
     }
 
-    /// For a root whose first table has come since it was last checked.
-    async fn note_device(&self) {
-        if self.was_on_disk && self.device_with_tables.lock().is_none() {
-            let root = self.root.clone();
-            if let Ok(Some(device)) = tokio::task::spawn_blocking(move || device_if_used(&root)).await {
-                self.device_with_tables.lock().get_or_insert(device);
-            }
+    async fn see_first_table(&self) {
+        if let Some(mounts) = &self.mounts {
+            mounts.see_first_table().await;
         }
-    }
-
-    /// Fails if the tables have gone and the root is on another device, as when only their disk's mount point is left.
-    async fn check_same_disk(&self, has_tables: bool) -> Result<()> {
-        let Ok(root) = tokio::fs::metadata(format!("/{}", self.root.path)).await else { return Ok(()) };
-        let mut known = self.device_with_tables.lock();
-        if !has_tables && known.is_some_and(|device| device != root.dev()) {
-            return Err(corrupt(&self.root, "it is empty, and its tables were on another disk; is that mounted?"));
-        }
-        *known = has_tables.then_some(root.dev());
-        Ok(())
     }
 
     /// Fails if the root has gone, or a table's link leads nowhere. A listing passes over both, and the disk may come back.
@@ -92,22 +75,22 @@ impl Metastore for FolderOfTables {
             return Ok(Vec::new());
         }
         let folders = self.storage.folders(&self.root).await?;
-        self.note_device().await;
+        self.see_first_table().await;
         let names = folders.iter().filter_map(|folder| folder.filename());
         Ok(names.filter(|name| folder_name(name).is_some()).map(str::to_owned).collect())
     }
 
     async fn all_tables(&self, schema: &str) -> Result<Vec<String>> {
         let names = self.table_names(schema).await?;
-        if self.root.volume == Volume::Disk {
+        if let Some(mounts) = &self.mounts {
             self.check_mounted().await?;
-            self.check_same_disk(!names.is_empty()).await?;
+            mounts.check().await?;
         }
         Ok(names)
     }
 
     async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>> {
-        self.note_device().await;
+        self.see_first_table().await;
         let name = folder_name(name).filter(|_| schema == DEFAULT_SCHEMA);
         Ok(name.map(|name| Definition::Folder(self.root.at(self.root.path.clone().join(name)))))
     }
@@ -118,6 +101,10 @@ impl Metastore for FolderOfTables {
             Some((name, Location::Folder(folder)))
         };
         Ok(self.table_names(schema).await?.into_iter().filter_map(locate).collect())
+    }
+
+    fn mounts(&self) -> Option<&Mounts> {
+        self.mounts.as_ref()
     }
 
     fn is_server(&self) -> bool {
@@ -158,14 +145,8 @@ impl Metastore for FolderOfTables {
     }
 }
 
-/// The device of a folder on a disk, unless it is empty.
-fn device_if_used(folder: &Address) -> Option<u64> {
-    let path = format!("/{}", folder.path);
-    std::fs::read_dir(&path).ok()?.next().and(std::fs::metadata(path).ok()).map(|it| it.dev())
-}
-
 /// A name is one path segment, and no hidden one, so it cannot lead out of the root.
-fn folder_name(name: &str) -> Option<PathPart<'_>> {
+pub(super) fn folder_name(name: &str) -> Option<PathPart<'_>> {
     const LONGEST_FILE_NAME: usize = 255;
     let plausible = (1..=LONGEST_FILE_NAME).contains(&name.len()) && !name.starts_with('.') && !name.contains('\\');
     PathPart::parse(name).ok().filter(|_| plausible)

@@ -7,6 +7,7 @@ mod breaker;
 mod folder;
 mod glue;
 mod hive;
+mod mounts;
 mod options;
 mod rest;
 mod warehouse;
@@ -22,6 +23,7 @@ use holdfast_tables::storage::{Storage, parse_address};
 use holdfast_tables::vended::{Vended, Wanted};
 use itertools::Itertools;
 
+use self::mounts::Mounts;
 pub use self::warehouse::WarehouseSetup;
 pub(crate) use self::warehouse::{Step, Witness};
 use crate::aliases::{Alias, Location, Matters, Place, Source};
@@ -76,6 +78,11 @@ pub trait Metastore: Debug + Send + Sync {
 
     /// Its root, if only Holdfast writes its tables. Holdfast imports no file, so each has only what lies in its own location.
     fn closed_root(&self) -> Option<&Address> {
+        None
+    }
+
+    /// For a folder of tables on a disk.
+    fn mounts(&self) -> Option<&Mounts> {
         None
     }
 

@@ -1,7 +1,7 @@
 //! Removing what writes leave behind.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use holdfast_commit::Note;
 use holdfast_protocol::{AttemptId, ErrorCode, NodeId, QueryId, keys};
@@ -11,7 +11,7 @@ use holdfast_tables::storage::parse_address;
 use itertools::Itertools;
 use object_store::path::Path;
 
-use super::gate::{Garbage, Gate, Queries, Subject, despite_expiry};
+use super::gate::{Garbage, Gate, PendingDeletion, Queries, Subject, despite_expiry};
 use super::lease::{is_marker, list_stem};
 use super::{Base, Files, Intent, Leases, Operation, TableWrite, Verdict, Whereabouts, will_pass};
 use crate::Catalog;
@@ -32,6 +32,8 @@ pub struct Ended<'a> {
     pub is_foreign: bool,
     /// Whether it ended so long ago that files which still cannot be shown to be garbage are left for good.
     pub is_overdue: bool,
+    /// Whether its [deletion delay](Catalog::deletion_delay) has passed.
+    pub is_due: bool,
 }
 
 /// The outcome of [`Catalog::collect`].
@@ -115,8 +117,8 @@ impl Catalog {
         garbage: &mut Vec<Path>,
         markers: &mut Vec<Path>,
     ) -> Result<bool> {
-        let (metastore, storage) = (self.writable(&intent.catalog)?, &self.readers.storage);
-        let table = match (metastore.whereabouts(intent, write, storage).await?, &write.base) {
+        let storage = &self.readers.storage;
+        let table = match (self.whereabouts_of_ended(intent, write).await?, &write.base) {
             (Whereabouts::Unknown, _) => {
                 tracing::warn!(folder = write.folder, "files are kept, as another catalog may have their table");
                 garbage.clear();
@@ -166,7 +168,7 @@ impl Catalog {
             return Ok(Garbage::default());
         }
         let storage = &self.readers.storage;
-        let subject = match self.writable(&intent.catalog)?.whereabouts(intent, write, storage).await? {
+        let subject = match self.whereabouts_of_ended(intent, write).await? {
             Whereabouts::Here(table) if write.was_never_in(intent, &table) => return Ok(Garbage::unpublished(files)),
             Whereabouts::Here(ref table) if let Some(snapshot) = table.snapshot_by_id(intent.snapshot_id()) => {
                 // A list of the very owner that ended this log has this log's winners, and no other file of the write.
@@ -196,13 +198,37 @@ impl Catalog {
         Ok(gate.survey(intent, write.files(storage), async { Ok(subject) }).await?.sift(files).await)
     }
 
-    /// For a write that has ended with a certain outcome.
-    pub async fn tidy(&self, intent: &Intent, ended: Ended<'_>, queries: &dyn Queries) -> Result<()> {
-        self.writable(&intent.catalog)?.tidy(intent, ended, &self.readers.storage, self.gate(queries)).await
+    /// A dropped table whose files are waiting looks like one that another catalog has taken over, but for their list.
+    async fn whereabouts_of_ended(&self, intent: &Intent, write: &TableWrite) -> Result<Whereabouts> {
+        let files = write.files(&self.readers.storage);
+        let found = self.writable(&intent.catalog)?.whereabouts(intent, write, files.storage).await?;
+        if let (Whereabouts::Unknown, Some((location, _))) = (&found, write.folder.rsplit_once("/data/"))
+            && PendingDeletion::shows_dropped(files, location, &write.uuid).await?
+        {
+            return Ok(Whereabouts::Nowhere);
+        }
+        Ok(found)
     }
 
-    /// Removes the files of each table or view that the intent has dropped, unless its catalog does that itself.
+    /// For a write that has ended with a certain outcome.
+    pub async fn tidy(&self, intent: &Intent, ended: Ended<'_>, queries: &dyn Queries) -> Result<()> {
+        let gate = Gate { is_due: ended.is_due, ..self.gate(queries) };
+        self.writable(&intent.catalog)?.tidy(intent, ended, &self.readers.storage, gate).await
+    }
+
+    /// How long after its end the files that a statement frees are deleted. `None` if it leaves none to [`Self::purge`].
+    pub fn deletion_delay(&self, intent: &Intent) -> Option<Duration> {
+        match intent.expiry() {
+            Some((_, expiry)) => (!expiry.retention.is_zero()).then(|| self.deletion_delay.min(expiry.retention)),
+            None => intent.drops().then_some(self.deletion_delay),
+        }
+    }
+
+    /// Removes the files of what the intent has expired or dropped, unless [`Self::tidy`] does that.
     pub async fn purge(&self, intent: &Intent, queries: &dyn Queries) -> Result<usize> {
+        if let Some((write, expiry)) = intent.expiry() {
+            return despite_expiry(|| self.finish_expiry(intent, write, expiry, self.gate(queries))).await;
+        }
         let dropped = match &intent.operation {
             Operation::Drop(relation) => vec![relation],
             Operation::DropSchemaCascade(members) => members.values().collect(),

@@ -67,6 +67,11 @@ pub trait Fence: Sync {
         Err(QueryError::new(ErrorCode::Internal, "only a coordinator knows what is in use"))
     }
 
+    /// See [`Queries::running_drops`].
+    async fn running_drops(&self) -> Result<Vec<Intent>> {
+        Ok(Vec::new())
+    }
+
     /// Whether a peer is waiting to try, so that a service which is silent is not worth a long wait.
     fn may_pass_on(&self) -> bool {
         false
@@ -126,6 +131,10 @@ impl Commit<'_> {
 impl Queries for Commit<'_> {
     async fn in_use(&self, intent: &Intent) -> Result<InUse> {
         self.fence.in_use(intent).await
+    }
+
+    async fn running_drops(&self) -> Result<Vec<Intent>> {
+        self.fence.running_drops().await
     }
 }
 

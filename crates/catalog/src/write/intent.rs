@@ -214,6 +214,11 @@ impl Intent {
         matches!(self.operation, Operation::Drop(_) | Operation::DropSchemaCascade(_))
     }
 
+    /// Through REST, `DROP SCHEMA ... CASCADE` drops each member in a step with a token of its own. They count from 0.
+    pub(crate) fn token_of_step(&self, number: u64) -> String {
+        format!("{:032x}", xxhash_rust::xxh3::xxh3_128_with_seed(self.token.as_bytes(), number))
+    }
+
     /// The name that it gives to a table or a view, by creating or renaming that.
     pub fn new_name(&self) -> Option<TableName> {
         let (schema, name) = match &self.operation {

@@ -248,7 +248,7 @@ impl Catalog {
     }
 
     fn gate<'a>(&'a self, queries: &'a dyn gate::Queries) -> Gate<'a> {
-        Gate { neighbours: &self.neighbours, queries }
+        Gate { neighbours: &self.neighbours, queries, is_due: self.deletion_delay.is_zero() }
     }
 
     fn writable(&self, name: &str) -> Result<&dyn Writable> {

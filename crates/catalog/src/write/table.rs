@@ -22,7 +22,6 @@ use super::removal::{Remover, may_show_deleted_rows};
 use super::rows::RowCommitter;
 use super::summary::{QUERY_ID, Summary};
 use super::traces::TOKENS;
-use super::upkeep::outdated::take_over_from_server;
 use super::upkeep::{Compactor, Upkeep};
 use super::{Base, Commit, Files, Intent, TableWrite, manifest_list, manifests};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries};
@@ -126,8 +125,6 @@ impl<'a> TableCommitter<'a> {
         let mut updates = self.write.transition(self.storage, self.commit.intent, current).await?;
         let shaped =
             if updates.is_empty() { Cow::Borrowed(current) } else { Cow::Owned(current.updated(&updates, None)?) };
-        // They come first, since the statement may itself set one of those properties.
-        updates.splice(..0, take_over_from_server(current));
         updates.extend(self.write.base.history_updates(self.storage, self.commit.intent, current).await?);
         let receipt = record_tokens(current, [self.commit.intent]);
         if !self.write.base.adds_snapshot() {

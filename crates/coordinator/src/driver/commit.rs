@@ -8,7 +8,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_catalog::{
-    Catalog, Catalogs, Clearance, Commit, Committed, Fence, InUse, Intent, Settled, TableName, Unsettled, Verdict,
+    Catalog, Catalogs, Clearance, Commit, Committed, Fence, InUse, Intent, Queries, Settled, TableName, Unsettled,
+    Verdict,
 };
 use holdfast_ledger::{Found, Ledger};
 use holdfast_plan::write::{WrittenFile, count_schema};
@@ -170,6 +171,11 @@ impl Fence for Turn<'_> {
     async fn in_use(&self, intent: &Intent) -> Result<InUse, QueryError> {
         let Effects { ledger, logs, membership, being_planned, commits, .. } = self.effects;
         LiveQueries { ledger, logs, membership, being_planned, commits }.in_use(intent).await
+    }
+
+    async fn running_drops(&self) -> Result<Vec<Intent>, QueryError> {
+        let Effects { ledger, logs, membership, being_planned, commits, .. } = self.effects;
+        LiveQueries { ledger, logs, membership, being_planned, commits }.running_drops().await
     }
 
     fn may_pass_on(&self) -> bool {

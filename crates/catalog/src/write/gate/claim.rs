@@ -27,6 +27,7 @@ use super::reachable::{Purpose, Reachable, empty_if_missing, is_missing, named_b
 use super::walk::Walk;
 use super::{FileId, folders_of, times_of};
 use crate::TableName;
+use crate::hive::HiveTable;
 use crate::iceberg::{
     IcebergTable, MetadataFiles, Snapshot, TableMetadata, metadata_version, read_metadata_for_a_while,
 };
@@ -37,6 +38,7 @@ use crate::write::{Files, manifests};
 const MOST_LOADS: usize = 6;
 /// The latest of a folder's metadata files, any of which may be the current one.
 const VERSIONS_SALVAGED: usize = 8;
+const PARTITIONS_AT_ONCE: usize = 2_000;
 const MOST_REMEMBERED: u64 = 250_000;
 /// This only frees memory. A load never serves a check that listed its catalog later.
 const LOADS_SHARED_FOR: Duration = Duration::from_secs(60);
@@ -46,7 +48,7 @@ const LOST_AND_FOUND: &str = "lost+found";
 /// What one table has in the folders that were asked about.
 pub struct Claim {
     pub table: TableName,
-    /// `None` for a Hive table, which has whatever lies in its folder.
+    /// `None` for a Hive table, which has whatever lies in its folder and in those of its partitions.
     pub uuid: Option<String>,
     /// Those of its own folders that lie there, and that of a Hive table which lies around them.
     pub folders: Vec<FileId>,
@@ -82,7 +84,7 @@ impl Claim {
 }
 
 /// Whether a table is being created or dropped. One that is being dropped may still be read, or be put back, so it counts.
-/// It is passed over if it cannot be read, or else dropping a damaged table would not get it out of the way.
+/// Once its `DROP` has ended it is passed over if it cannot be read, or else dropping a damaged table would not get it out of the way.
 pub(super) fn is_hidden(name: &TableName) -> bool {
     is_private(&name.schema) || is_private(&name.table)
 }
@@ -139,8 +141,7 @@ impl Claims {
                     self.look_into(&folder, known, &mut claim).await?.map(|pointer| (pointer, Some(folder)))
                 }
                 Listed::Table(Definition::Hive(table)) => {
-                    let folder = FileId::parse(table.description.root());
-                    claim.folders.extend(folder.overlaps(&known.folders).then_some(folder));
+                    claim.folders = folders_of_hive_table(&table, known).await?;
                     return Ok(Some(claim));
                 }
                 Listed::OutOfScope => None,
@@ -260,6 +261,24 @@ impl Claims {
         claim.files.extend(walk.found);
         Ok(walk.missing.is_empty())
     }
+}
+
+/// Those of its own folder and its partitions' that overlap the folders of `known`. A partition may lie anywhere.
+async fn folders_of_hive_table(table: &HiveTable, known: &Reachable) -> Result<Vec<FileId>> {
+    let mut folders = vec![FileId::parse(table.description.root())];
+    if !table.description.partition_columns.is_empty() {
+        let partitions = table.partitions.list().await?;
+        for some in partitions.chunks(PARTITIONS_AT_ONCE) {
+            let (listed, left_out): (Vec<_>, Vec<_>) = some.iter().partition(|it| it.folder.is_some());
+            let asked = table.partitions.folders(&left_out).await?;
+            for folder in listed.iter().map(|it| &it.folder).chain(&asked).flatten() {
+                let folder = FileId::parse(&folder.location);
+                folders.extend((folder.overlaps(&known.folders) && !folders.contains(&folder)).then_some(folder));
+            }
+        }
+    }
+    folders.retain(|folder| folder.overlaps(&known.folders));
+    Ok(folders)
 }
 
 /// Returns the missing files that leave it open what the table has.

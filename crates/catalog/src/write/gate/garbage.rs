@@ -33,6 +33,11 @@ impl Garbage {
         Self(files.into_iter().collect())
     }
 
+    pub fn and(mut self, more: Self) -> Self {
+        self.0.extend(more.0);
+        self
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -19,6 +19,7 @@ mod claim;
 mod file_id;
 mod garbage;
 mod neighbours;
+mod pending;
 mod reachable;
 mod walk;
 
@@ -37,7 +38,8 @@ use self::claim::{Claim, Doubt};
 pub(crate) use self::file_id::FileId;
 pub(crate) use self::garbage::{Garbage, Purge};
 pub(crate) use self::neighbours::Neighbours;
-use self::neighbours::unchecked;
+use self::neighbours::{Asker, unchecked};
+pub(crate) use self::pending::PendingDeletion;
 use self::reachable::{Purpose, Reachable, leads_into, named_by_metadata};
 pub(crate) use self::reachable::{despite_expiry, lists_of};
 use super::upkeep::LostReferences;
@@ -57,6 +59,9 @@ const WAIT_FOR_OTHER_CATALOG: Duration = Duration::from_secs(5);
 pub trait Queries: Sync {
     /// What all but the intent's own need of its table.
     async fn in_use(&self, intent: &Intent) -> Result<InUse>;
+
+    /// The `DROP`s that have not ended. Each may yet put back a table that it has hidden.
+    async fn running_drops(&self) -> Result<Vec<Intent>>;
 }
 
 /// What the cluster's other live queries need of one table.
@@ -81,6 +86,8 @@ pub struct LiveWrite {
 pub(crate) struct Gate<'a> {
     pub neighbours: &'a Neighbours,
     pub queries: &'a dyn Queries,
+    /// Whether the files of a dropped table need not wait, or have waited long enough. See [`PendingDeletion`].
+    pub is_due: bool,
 }
 
 /// The table whose files are to be deleted.
@@ -97,6 +104,8 @@ pub(crate) struct Survey<'a> {
     subject: Subject,
     folders: Vec<Address>,
     in_use: InUse,
+    /// That of the statement whose files they are, if there is one.
+    token: Option<String>,
     claims: Vec<Claim>,
     reachable: Reachable,
 }
@@ -105,11 +114,14 @@ pub(crate) struct Survey<'a> {
 pub(crate) struct OwnSurvey<'a>(Survey<'a>);
 
 /// How a catalog is to drop a table.
-pub(crate) enum Disposal {
-    /// With the outdated metadata files, of which the catalog knows nothing.
-    Purge(Purge, Garbage),
-    /// The catalog must only forget it. Of its files, these may go afterwards.
-    Forget(Garbage),
+#[derive(Default)]
+pub(crate) struct Disposal {
+    /// Present if the catalog may delete all that the table's metadata leads to. Otherwise it must only forget the table.
+    pub purge: Option<Purge>,
+    /// Those of these files that may go.
+    pub named: Garbage,
+    /// Outdated metadata files, and the files that expiries have left waiting. The catalog knows nothing of them.
+    pub unnamed: Garbage,
 }
 
 /// A table's location, and the folders into which its writers put files.
@@ -189,7 +201,7 @@ impl Gate<'_> {
     pub async fn check_neighbours(self, files: Files<'_>, table: Arc<TableMetadata>) -> Result<()> {
         let mut survey = Survey::new(files, Subject::Live(table), InUse::default());
         survey.reachable.purpose = Purpose::Trial;
-        survey.claims = self.neighbours.claims(&survey.reachable).await?;
+        survey.claims = self.neighbours.claims(&survey.asker(self.queries)).await?;
         survey.settle_doubts().await
     }
 
@@ -227,7 +239,7 @@ impl Gate<'_> {
         load: impl Future<Output = Result<Subject>>,
     ) -> Result<OwnSurvey<'a>> {
         let in_use = self.queries.in_use(intent).await?;
-        let mut survey = Survey::new(files, load.await?, in_use);
+        let mut survey = Survey { token: Some(intent.token.clone()), ..Survey::new(files, load.await?, in_use) };
         if !survey.allows_deletion() {
             return Ok(OwnSurvey(survey));
         }
@@ -253,7 +265,7 @@ impl Gate<'_> {
     /// The second half: what other tables need.
     pub async fn complete(self, OwnSurvey(mut survey): OwnSurvey<'_>) -> Result<Survey<'_>> {
         if survey.allows_deletion() {
-            survey.claims = self.neighbours.claims(&survey.reachable).await?;
+            survey.claims = self.neighbours.claims(&survey.asker(self.queries)).await?;
             survey.claims.retain(|claim| !survey.subject.is_hidden_as(claim));
             survey.claims.iter().for_each(|claim| survey.reachable.add_hashes(&claim.files));
             survey.settle_doubts().await?;
@@ -295,7 +307,11 @@ impl<'a> Survey<'a> {
         let folders = folders_of(subject.location(), subject.metadata().map(Arc::as_ref));
         let folders = Vec::from_iter(folders.iter().filter_map(|folder| files.address(folder).ok()));
         let reachable = Reachable::new(folders.iter().map(FileId::of).collect());
-        Self { files, subject, folders, in_use, claims: Vec::new(), reachable }
+        Self { files, subject, folders, in_use, token: None, claims: Vec::new(), reachable }
+    }
+
+    fn asker<'s>(&'s self, queries: &'s dyn Queries) -> Asker<'s> {
+        Asker { known: &self.reachable, uuid: self.table().map(|it| it.uuid()), token: self.token.as_deref(), queries }
     }
 
     /// Fails for a table that cannot be read, unless its last change came before this table's history and before all its files.
@@ -416,13 +432,14 @@ impl<'a> Survey<'a> {
 
     /// For a dropped table. A catalog's purge deletes every file that the metadata leads to, wherever it lies. So it is
     /// allowed only if all of those are garbage.
-    pub async fn disposal(&self, metadata_file: &str, outdated: Vec<Address>) -> Result<Disposal> {
+    pub async fn disposal(&self, metadata_file: &str, mut unnamed: Vec<Address>) -> Result<Disposal> {
         let (mut paths, is_whole) = self.files_of_dropped().await?;
         paths.push(metadata_file.to_owned());
-        let (garbage, outdated) = (self.sift_paths(&paths).await, self.sift(outdated).await);
-        Ok(match self.is_abandoned() && is_whole && garbage.0.len() == paths.len() {
-            true => Disposal::Purge(Purge(()), outdated),
-            false => Disposal::Forget(Garbage([garbage.0, outdated.0].concat())),
-        })
+        for pending in PendingDeletion::of_expiries(self.files, self.subject.location()).await? {
+            unnamed.extend(pending.paths().await?.iter().filter_map(|path| self.files.address(path).ok()));
+        }
+        let (named, unnamed) = (self.sift_paths(&paths).await, self.sift(unnamed).await);
+        let purge = (self.is_abandoned() && is_whole && named.0.len() == paths.len()).then_some(Purge(()));
+        Ok(Disposal { purge, named, unnamed })
     }
 }

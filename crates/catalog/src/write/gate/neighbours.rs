@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use holdfast_commit::is_private;
+use holdfast_commit::{Place, is_private, private_mark};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Volume;
 use holdfast_tables::error::Result;
@@ -17,12 +17,13 @@ use holdfast_tables::storage::Storage;
 use moka::sync::Cache;
 use rand::seq::SliceRandom;
 
-use super::FileId;
 use super::claim::{Claim, Claims, is_hidden};
 use super::reachable::{Purpose, Reachable};
+use super::{FileId, Queries};
 use crate::TableName;
 use crate::aliases::Location;
 use crate::metastore::Metastore;
+use crate::write::Operation;
 
 const TABLES_AT_ONCE: usize = 8;
 /// Of one catalog. A table that is renamed during one listing may be missing from it, so there are at least two.
@@ -45,6 +46,38 @@ pub struct Neighbours {
     unshared: Vec<String>,
     /// Since when each catalog has owed a listing of its schemas.
     asked_at: Cache<String, Instant>,
+}
+
+/// For whom the other tables are checked.
+pub(super) struct Asker<'a> {
+    pub known: &'a Reachable,
+    /// That of the table whose files are to go.
+    pub uuid: Option<&'a str>,
+    /// That of the statement.
+    pub token: Option<&'a str>,
+    pub queries: &'a dyn Queries,
+}
+
+impl Asker<'_> {
+    /// The private marks of the other statements' `DROP`s that are running.
+    async fn marks_of_running_drops(&self) -> Result<Vec<String>> {
+        let mut marks = Vec::new();
+        for drop in self.queries.running_drops().await? {
+            let steps = if let Operation::DropSchemaCascade(members) = &drop.operation { members.len() } else { 0 };
+            let tokens = Vec::from_iter((0..steps as u64).map(|it| drop.token_of_step(it)).chain([drop.token.clone()]));
+            if !tokens.iter().any(|token| Some(token.as_str()) == self.token) {
+                marks.extend(tokens.iter().map(|token| private_mark(token)));
+            }
+        }
+        Ok(marks)
+    }
+
+    /// Whether a hidden table would be passed over, as it cannot be read or is a twin of the one whose files are to go.
+    fn would_pass_over(&self, claim: &Result<Option<Claim>>) -> bool {
+        let is_twin =
+            |it: &Claim| it.uuid.as_ref().zip(self.uuid).is_some_and(|(its, own)| its.eq_ignore_ascii_case(own));
+        claim.as_ref().map_or(true, |claim| claim.as_ref().is_some_and(|it| it.doubt.is_some() || is_twin(it)))
+    }
 }
 
 /// The check of one catalog, over several listings.
@@ -120,7 +153,8 @@ impl Neighbours {
     }
 
     /// The claims on the folders of `known`, apart from what that has followed. It fails if nothing is known of some table.
-    pub(super) async fn claims(&self, known: &Reachable) -> Result<Vec<Claim>> {
+    pub(super) async fn claims(&self, asker: &Asker<'_>) -> Result<Vec<Claim>> {
+        let known = asker.known;
         // On a disk, a symbolic link may lead out of the root.
         let is_elsewhere = |metastore: &dyn Metastore| {
             metastore
@@ -134,7 +168,7 @@ impl Neighbours {
         for listing in 1..=MOST_LISTINGS {
             let mut passes = Vec::new();
             for (catalog, metastore, inventory) in all.iter_mut().filter(|it| !it.2.is_done) {
-                passes.push(self.pass(catalog, *metastore, known, inventory));
+                passes.push(self.pass(catalog, *metastore, asker, inventory));
             }
             join_all(passes).await.into_iter().collect::<Result<()>>()?;
             // A table may import files after it was checked. So a slow pass is followed by another, which finds most manifests known.
@@ -158,18 +192,26 @@ impl Neighbours {
         &self,
         catalog: &str,
         metastore: &dyn Metastore,
-        known: &Reachable,
+        asker: &Asker<'_>,
         inventory: &mut Inventory,
     ) -> Result<()> {
+        let known = asker.known;
         let mut names = self.tables_of(catalog, metastore, known).await?;
         names.retain(|name| !inventory.checked.contains(name) && !inventory.hidden_and_gone.contains(name));
         (inventory.vanished, inventory.has_moved) = (None, false);
+        // Between the listing and the loads: a table that is still hidden after its `DROP` has ended is dropped for good.
+        let running = if names.iter().any(is_hidden) { asker.marks_of_running_drops().await? } else { Vec::new() };
         // In one order, checks that run side by side would all load the same table at the same moment.
         names.shuffle(&mut rand::rng());
         let listed_at = Instant::now();
         let look = |name: TableName| async move { (self.claims.of(metastore, &name, known, listed_at).await, name) };
         let mut looks = stream::iter(names).map(look).buffer_unordered(TABLES_AT_ONCE).boxed();
         while let Some((claim, name)) = looks.next().await {
+            let may_return = running.iter().any(|mark| name.schema.contains(mark) || name.table.contains(mark));
+            if may_return && asker.would_pass_over(&claim) {
+                let message = format!("a running DROP may put back a table of '{catalog}' that has files of this one");
+                return Err(QueryError::new(ErrorCode::CatalogUnavailable, message));
+            }
             inventory.add(name, claim)?;
         }
         Ok(())
@@ -192,7 +234,8 @@ impl Neighbours {
         let list = |schema: String| async move { (tables_in(metastore, &schema, &known.folders).await, schema) };
         let (mut listings, mut names) = (stream::iter(schemas).map(list).buffered(TABLES_AT_ONCE).boxed(), Vec::new());
         while let Some((tables, schema)) = listings.next().await {
-            let tables = if is_private(&schema) { Ok(tables.unwrap_or_default()) } else { tables };
+            let held = || vec![Place::held_in(schema.clone()).name];
+            let tables = if is_private(&schema) { Ok(tables.unwrap_or_else(|_| held())) } else { tables };
             let tables = tables.map_err(|error| unchecked(&format!("{catalog}.{schema}"), error))?;
             names.extend(tables.iter().map(|table| TableName::new(catalog, &schema, table)));
         }

@@ -26,8 +26,11 @@ const RECEIPT_LIFE: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Expiry {
-    retention: Duration,
+    pub retention: Duration,
     retain_last: Option<usize>,
+    /// That of the table, where the files that wait for their deletion are listed. Empty if an earlier release planned it.
+    #[serde(default)]
+    pub(super) location: String,
     pub(super) candidates: Vec<Candidate>,
     /// Each try finds this out anew.
     #[serde(skip)]
@@ -53,7 +56,8 @@ impl Candidate {
 impl Expiry {
     /// `None` if no snapshot is old enough.
     pub(super) fn new(table: &TableMetadata, retention: Duration, retain_last: Option<usize>) -> Option<Self> {
-        let mut expiry = Self { retention, retain_last, candidates: Vec::new(), in_use: None };
+        let location = table.location().to_owned();
+        let mut expiry = Self { retention, retain_last, location, candidates: Vec::new(), in_use: None };
         // This clock only proposes, and may be behind the table's last commit. The commit decides by that of the storage.
         let retained = expiry.retained(table, chrono::Utc::now().timestamp_millis().max(table.last_updated_ms()));
         for snapshot in table.snapshots().filter(|it| !retained.contains(&it.snapshot_id)) {

@@ -33,7 +33,7 @@ pub use self::source::CompactionSource;
 use super::gate::allows_deletion;
 use super::layout::Rows;
 use super::plan::Planner;
-use super::{Base, Commit, Files, Intent, Operation, Settled, Unsettled};
+use super::{Base, Commit, Files, Intent, Operation, Settled, TableWrite, Unsettled};
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, Update};
 
@@ -84,6 +84,7 @@ impl Planner<'_> {
     pub(super) fn upkeep(&mut self, table: &TableMetadata, procedure: Procedure) -> Result<Operation> {
         let (intent, adds_snapshot) = (&self.plan.intent, self.metastore.has_other_writers());
         let of_history = |change| (Upkeep::History { change, adds_snapshot }, Rows::None);
+        let grant = || self.metastore.grant(&intent.schema, &intent.name, table.location());
         let (upkeep, rows) = match procedure {
             Procedure::Optimize { file_size_threshold } => {
                 (Upkeep::Compaction(Compaction::new(table, file_size_threshold)), Rows::Copied)
@@ -94,8 +95,13 @@ impl Planner<'_> {
                 let of_table = table.property(MAX_SNAPSHOT_AGE).and_then(|ms| ms.parse().ok()).filter(|_| is_default);
                 let retention = retention.max(Duration::from_millis(of_table.unwrap_or(0)));
                 check_owns_files(intent, table)?;
-                let Some(expiry) = Expiry::new(table, retention, retain_last) else { return Ok(Operation::Nothing) };
-                of_history(HistoryChange::Expiry(expiry))
+                match Expiry::new(table, retention, retain_last) {
+                    Some(expiry) => of_history(HistoryChange::Expiry(expiry)),
+                    None if retention.is_zero() => {
+                        return Ok(Operation::RemoveOrphans(OrphanRemoval::of_waiting_files(table.uuid(), grant())));
+                    }
+                    None => return Ok(Operation::Nothing),
+                }
             }
             Procedure::RollbackToSnapshot { snapshot_id } => {
                 rollback::check_target(intent, table, snapshot_id)?;
@@ -103,8 +109,7 @@ impl Planner<'_> {
             }
             Procedure::RemoveOrphanFiles { retention } => {
                 check_owns_files(intent, table)?;
-                let grant = self.metastore.grant(&intent.schema, &intent.name, table.location());
-                return Ok(Operation::RemoveOrphans(OrphanRemoval::new(table.uuid(), grant, retention)));
+                return Ok(Operation::RemoveOrphans(OrphanRemoval::new(table.uuid(), grant(), retention)));
             }
         };
         self.write(table, Base::Upkeep(upkeep), rows)
@@ -168,6 +173,11 @@ impl Base {
 }
 
 impl Intent {
+    pub(super) fn expiry(&self) -> Option<(&TableWrite, &Expiry)> {
+        let Operation::Write(write) = &self.operation else { return None };
+        if let HistoryChange::Expiry(expiry) = write.base.history_change()? { Some((write, expiry)) } else { None }
+    }
+
     /// Whether it writes to the table that `other` changes, under whichever name or catalog.
     pub fn writes_table_of(&self, other: &Self) -> bool {
         let uuid = match &other.operation {

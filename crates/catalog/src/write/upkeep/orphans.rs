@@ -7,6 +7,7 @@
 //! |---|---|
 //! | It is no older than a live write to the table | It may yet be committed |
 //! | A manifest list that is a [lease](crate::write::lease) leads to it | A commit may yet arrive |
+//! | A recent expiry has left it [waiting](PendingDeletion) | Another engine may be importing it |
 //! | It is in a folder that has another table's metadata | That table may be in a catalog that we lack |
 //! | Recent metadata of this table's UUID leads to it | Such a catalog may have the table too, and be ahead |
 
@@ -27,7 +28,9 @@ use super::check_owns_files;
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, read_metadata_for_a_while};
 use crate::metastore::{Definition, refuse_overlap};
-use crate::write::gate::{FileId, OwnSurvey, Subject, Survey, despite_expiry, lists_of, snapshot_of_list};
+use crate::write::gate::{
+    FileId, OwnSurvey, PendingDeletion, Subject, Survey, despite_expiry, lists_of, snapshot_of_list,
+};
 use crate::write::intent::snapshot_id_of;
 use crate::write::{Commit, Files, Intent, Operation, Relation, Settled, Unsettled, Verdict, latest_writes};
 
@@ -42,6 +45,9 @@ pub(crate) struct OrphanRemoval {
     pub uuid: String,
     pub grant: Option<Arc<str>>,
     pub retention: Duration,
+    /// Whether it deletes only the files that earlier expiries have left waiting.
+    #[serde(default)]
+    is_for_waiting_files: bool,
     /// Those that the table lacks, and whose manifest lists are still there. Each try finds them anew.
     #[serde(skip)]
     pub(super) snapshots: HashSet<i64>,
@@ -49,7 +55,12 @@ pub(crate) struct OrphanRemoval {
 
 impl OrphanRemoval {
     pub(super) fn new(uuid: &str, grant: Option<Arc<str>>, retention: Duration) -> Self {
-        Self { uuid: uuid.into(), grant, retention, snapshots: HashSet::new() }
+        Self { uuid: uuid.into(), grant, retention, is_for_waiting_files: false, snapshots: HashSet::new() }
+    }
+
+    /// What an expiry with no threshold comes to if it has no snapshot to remove.
+    pub(super) fn of_waiting_files(uuid: &str, grant: Option<Arc<str>>) -> Self {
+        Self { is_for_waiting_files: true, ..Self::new(uuid, grant, Duration::MAX) }
     }
 }
 
@@ -113,6 +124,9 @@ impl Catalog {
     async fn sweep(&self, commit: &Commit<'_>, removal: &OrphanRemoval) -> Result<usize> {
         let (intent, files) = (commit.intent, Files { storage: &self.readers.storage, grant: removal.grant.as_ref() });
         let (before, mut metadata_file) = self.load_table(intent, removal).await?;
+        if removal.is_for_waiting_files {
+            return self.delete_waiting_files(commit, removal, files, before.location()).await;
+        }
         let folder = |name| files.address(&format!("{}/{name}", before.location()));
         let folders = [folder("data")?, folder("metadata")?];
         let listed = self.list_own(&folders, files.now_ms(&before).await?).await?;
@@ -130,6 +144,10 @@ impl Catalog {
         survey.reachable().add(&FileId::parse(&metadata_file));
         survey.reachable().add_lists(files, leases(&listed, &table)).await?;
         self.spare_recent_metadata(intent, files, &table, &listed, &mut survey).await?;
+        let recent = listed.iter().filter(|it| it.age < removal.retention);
+        for pending in Vec::from_iter(recent.filter_map(|it| PendingDeletion::at(files, &it.address))) {
+            pending.paths().await?.iter().for_each(|path| survey.reachable().add(&FileId::parse(path)));
+        }
 
         let ages = survey.in_use().writes.iter().map(|write| write.age + CLOCK_SLACK);
         let least_age = ages.fold(removal.retention, Duration::max);
@@ -142,6 +160,21 @@ impl Catalog {
         let survey = self.gate(commit).complete(survey).await?;
         check_not_shared(intent, &table, &folders, &survey)?;
         survey.sift(candidates).await.delete(files.storage).await
+    }
+
+    async fn delete_waiting_files(
+        &self,
+        commit: &Commit<'_>,
+        removal: &OrphanRemoval,
+        files: Files<'_>,
+        location: &str,
+    ) -> Result<usize> {
+        let load = |_| async { Ok(Subject::Live(self.load_table(commit.intent, removal).await?.0)) };
+        let mut count = 0;
+        for pending in PendingDeletion::of_expiries(files, location).await? {
+            count += pending.finish(self.gate(commit), commit.intent, load).await?;
+        }
+        Ok(count)
     }
 
     /// Follows the listed metadata files that are not in the table's log.

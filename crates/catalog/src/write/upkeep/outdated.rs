@@ -17,9 +17,10 @@ use crate::Catalog;
 use crate::iceberg::{TableMetadata, Update, metadata_version, read_metadata_for_a_while};
 use crate::write::gate::{Queries, allows_deletion};
 use crate::write::properties::DELETES_OLD_METADATA;
-use crate::write::{Files, Intent, Operation, manifests, will_pass};
+use crate::write::summary::QUERY_ID;
+use crate::write::{Files, Intent, Operation, latest_writes, manifests, will_pass};
 
-/// Marks a table that we have created through REST. With Iceberg's own property, the server would delete the files at once.
+/// True for a table that we have created through REST. With Iceberg's own property, the server would delete the files at once.
 pub(crate) const COLLECTS_METADATA: &str = "holdfast.collects-metadata";
 /// Each version repeats all snapshots, so a day of a very busy table's versions could fill a disk.
 const MOST_BYTES_KEPT: u64 = 4 << 30;
@@ -36,16 +37,25 @@ pub(crate) struct Outdated {
 }
 
 /// Release 0.3 had the server of each table that it created through REST delete outdated metadata files, which asks nobody.
-/// These updates leave that to the collector. Such a table is known by its location, which is named after its private name.
+/// These updates leave that to the collector, or mark the table as another engine's, whose owner wants it so.
+///
+/// That release left no mark of its own. So a table counts as one of its if Holdfast has written to it before, unless it still
+/// has a first snapshot of another engine's. One that is mistaken for it loses nothing: its outdated files only go later.
 pub(crate) fn take_over_from_server(table: &TableMetadata) -> Vec<Update> {
     let is_left_to_server = table.property(DELETES_OLD_METADATA).is_some_and(|it| it.eq_ignore_ascii_case("true"));
-    if !is_left_to_server || table.property(COLLECTS_METADATA).is_some() || !is_private(table.location()) {
+    if !is_left_to_server || table.property(COLLECTS_METADATA).is_some() {
         return Vec::new();
     }
-    vec![
-        Update::RemoveProperties { removals: vec![DELETES_OLD_METADATA.to_owned()] },
-        Update::SetProperties { updates: [(COLLECTS_METADATA.to_owned(), true.to_string())].into() },
-    ]
+    let mut first = table.snapshots().filter(|it| it.sequence_number == Some(1) && it.parent_snapshot_id.is_none());
+    let was_ours = latest_writes(table).next().is_some() && first.all(|it| it.summary.contains_key(QUERY_ID));
+    let is_ours = was_ours || is_private(table.location());
+    let removal = is_ours.then(|| Update::RemoveProperties { removals: vec![DELETES_OLD_METADATA.to_owned()] });
+    let mark = Update::SetProperties { updates: [(COLLECTS_METADATA.to_owned(), is_ours.to_string())].into() };
+    removal.into_iter().chain([mark]).collect()
+}
+
+fn is_left_to_collector(table: &TableMetadata) -> bool {
+    table.property(COLLECTS_METADATA) == Some("true")
 }
 
 impl Intent {
@@ -66,8 +76,7 @@ impl Catalog {
             Err(error) if error.code == ErrorCode::CommitConflict => return Ok(None),
             loaded => loaded?.0,
         };
-        let is_ours =
-            !self.writable(&intent.catalog)?.has_other_writers() || table.property(COLLECTS_METADATA).is_some();
+        let is_ours = !self.writable(&intent.catalog)?.has_other_writers() || is_left_to_collector(&table);
         let is_wanted = table.property(DELETES_OLD_METADATA).is_none_or(|it| it.eq_ignore_ascii_case("true"));
         if !is_ours || !is_wanted || !allows_deletion(&table) {
             return Ok(None);
@@ -85,7 +94,7 @@ impl Catalog {
 impl Outdated {
     /// All those of a table that we have created through REST. Damage among them does not hold up its drop.
     pub async fn of_dropped(files: Files<'_>, table: &TableMetadata) -> Result<Vec<Address>> {
-        if table.property(COLLECTS_METADATA).is_none() || !allows_deletion(table) {
+        if !is_left_to_collector(table) || !allows_deletion(table) {
             return Ok(Vec::new());
         }
         match Self::find_at(files, table, async { Ok(i64::MAX) }, Duration::ZERO, 0).await {

@@ -1,6 +1,7 @@
 //! One try at `expire_snapshots`: the commit, and then the deletion of the files that only its snapshots had.
 //!
-//! Nothing is deleted before the table is seen to lack those snapshots. Files go before the manifests that name them, and
+//! Nothing is deleted before the table is seen to lack those snapshots. As a rule the files are then only listed as a
+//! [`PendingDeletion`], which the collector finishes. If they go at once, they go before the manifests that name them, and
 //! those before their lists, so the next try can finish the work of one that was cut short.
 
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use super::lost_references::LostReferences;
 use super::{HistoryChange, Upkeep, check_owns_files};
 use crate::Catalog;
 use crate::iceberg::TableMetadata;
-use crate::write::gate::{Subject, check_disks, despite_expiry, placeholders};
+use crate::write::gate::{Gate, PendingDeletion, Subject, check_disks, despite_expiry, placeholders};
 use crate::write::{Base, Commit, Intent, Operation, Settled, TableWrite, Unsettled, Verdict, Whereabouts, will_pass};
 
 /// Of commits that give lost references back. Each may lose a race with another writer.
@@ -77,7 +78,9 @@ impl Catalog {
             purged => purged,
         };
         match purged {
-            Ok(files) => tracing::info!(target = %intent, files, "the files of expired snapshots were deleted"),
+            Ok(files) => {
+                tracing::info!(target = %intent, files, "the files of expired snapshots were deleted, or listed for that")
+            }
             Err(error) if will_pass(&error) && !commit.is_overdue => return Err(Unsettled::InDoubt(error)),
             // The snapshots are gone, and only this code says of a statement that it failed and yet may have changed something.
             Err(error) => {
@@ -130,6 +133,11 @@ impl Catalog {
 
     async fn purge_expired(&self, commit: &Commit<'_>, write: &TableWrite, expiry: &Expiry) -> Result<usize> {
         let (intent, files) = (commit.intent, write.files(&self.readers.storage));
+        // No threshold is how rows are erased, so what earlier expiries have left waiting goes too.
+        let waiting = match expiry.retention.is_zero() && !expiry.location.is_empty() {
+            true => PendingDeletion::of_expiries(files, &expiry.location).await?,
+            false => Vec::new(),
+        };
         let own = self.gate(commit).survey_own(intent, files, self.load_with_references(intent, write)).await?;
         // Every table could be read before the commit, so a denial is likely to pass.
         let mut survey = self.gate(commit).complete(own).await.map_err(|error| match error.code {
@@ -142,20 +150,64 @@ impl Catalog {
         let expired = expiry.candidates.iter().filter(|it| is_removed(it.id)).collect_vec();
         let lists = expired.iter().map(|it| it.list()).collect_vec();
         let statistics = expired.iter().flat_map(|it| it.statistics.clone()).collect_vec();
-        let table = survey.table().ok_or_else(|| internal("a live table has metadata"))?;
+        let table = &survey.table().cloned().ok_or_else(|| internal("a live table has metadata"))?;
         check_disks(files, table, lists.clone()).await?;
-        let placeholders = placeholders(files, table, &intent.token).await;
+        let beyond = survey.reachable().beyond(files, lists.clone()).await?;
+        let lists = lists.iter().filter_map(ListSource::file).map(str::to_owned).collect();
+        let in_order = [beyond.contents, beyond.manifests, statistics, lists];
+        if self.deletion_delay(intent).is_some_and(|it| !it.is_zero()) && !expiry.location.is_empty() {
+            let garbage = survey.sift_paths(&in_order.concat()).await;
+            if garbage.is_empty()
+                || PendingDeletion::of(intent, files, &expiry.location).record(table, &garbage).await?
+            {
+                return beyond.damage.map_or(Ok(0), Err);
+            }
+        }
+        let (placeholders, mut count) = (placeholders(files, table, &intent.token).await, 0);
         for file in &placeholders {
             // A full disk must not keep an expiry from making room.
             let _ = files.put(file, Bytes::new()).await;
         }
-        let (beyond, mut count) = (survey.reachable().beyond(files, lists.clone()).await?, 0);
-        let lists = lists.iter().filter_map(ListSource::file).map(str::to_owned).collect();
-        for paths in [beyond.contents, beyond.manifests, statistics, lists] {
+        for paths in in_order {
             count += survey.sift_paths(&paths).await.delete(files.storage).await?;
+        }
+        for pending in waiting {
+            count += pending.finish_by(&survey).await?;
         }
         join_all(placeholders.iter().map(|file| files.remove(file))).await;
         beyond.damage.map_or(Ok(count), Err)
+    }
+
+    /// Deletes the files that an expiry has left waiting.
+    pub(in crate::write) async fn finish_expiry(
+        &self,
+        intent: &Intent,
+        write: &TableWrite,
+        expiry: &Expiry,
+        gate: Gate<'_>,
+    ) -> Result<usize> {
+        if expiry.location.is_empty() {
+            return Ok(0);
+        }
+        let (metastore, files) = (self.writable(&intent.catalog)?, write.files(&self.readers.storage));
+        let load = |earlier| async move {
+            match metastore.whereabouts(intent, write, files.storage).await? {
+                Whereabouts::Here(table) => {
+                    check_disks(files, &table, expiry.candidates.iter().map(Candidate::list).collect()).await?;
+                    Ok(Subject::Live(table.into()))
+                }
+                // Another engine has purged it, and knew nothing of these files.
+                Whereabouts::Nowhere if metastore.has_other_writers() => {
+                    Ok(Subject::Dropped { location: expiry.location.clone(), last: Some(earlier) })
+                }
+                _ => Err(QueryError::new(ErrorCode::TableNotFound, "the table has since left its catalog")),
+            }
+        };
+        match PendingDeletion::of(intent, files, &expiry.location).finish(gate, intent, load).await {
+            // They go with the table, if they may.
+            Err(error) if error.code == ErrorCode::TableNotFound => Ok(0),
+            finished => finished,
+        }
     }
 
     /// The table after the expiry's commit, with any reference that this has cost it. If that fails, so does the purge.

@@ -17,7 +17,6 @@ use holdfast_commit::{Note, Place, is_private};
 use holdfast_protocol::{ErrorCode, Lock, QueryError};
 use holdfast_tables::error::Result;
 use holdfast_tables::storage::Storage;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::super::RestCatalog;
 use super::super::place::levels_of;
@@ -32,19 +31,23 @@ type Members = BTreeMap<String, Identity>;
 const READERS_GRACE: Duration = Duration::from_secs(45);
 
 /// Stands for the queries that have had their time. They may fail with `SNAPSHOT_GONE`.
-struct Overruled;
+struct Overruled<'a>(&'a dyn Queries);
 
 #[async_trait]
-impl Queries for Overruled {
+impl Queries for Overruled<'_> {
     async fn in_use(&self, _: &Intent) -> Result<InUse> {
         Ok(InUse::default())
+    }
+
+    async fn running_drops(&self) -> Result<Vec<Intent>> {
+        self.0.running_drops().await
     }
 }
 
 fn steps(whole: &Intent, members: &Members) -> Vec<Intent> {
     let last = Intent { operation: Operation::DropSchema, ..whole.clone() };
     let drop = |((name, relation), number): ((&String, &Identity), u64)| Intent {
-        token: format!("{:032x}", xxh3_128_with_seed(whole.token.as_bytes(), number)),
+        token: whole.token_of_step(number),
         name: name.clone(),
         operation: Operation::Drop(relation.clone()),
         is_lenient: true,
@@ -64,7 +67,8 @@ pub async fn run(
 ) -> Result<Settled, Unsettled> {
     let has_waited = whole.lasted > READERS_GRACE || whole.is_overdue;
     let is_seaweed = async || catalog.client.seaweed_bucket().await.is_ok_and(|it| it.is_some());
-    let gate = if has_waited && is_seaweed().await { Gate { queries: &Overruled, ..gate } } else { gate };
+    let overruled = Overruled(gate.queries);
+    let gate = if has_waited && is_seaweed().await { Gate { queries: &overruled, ..gate } } else { gate };
     // A step is noted before it moves anything, so without a note no earlier owner has begun, unless the ledger has forgotten.
     if (whole.is_unsent() || (whole.note.is_empty() && is_seaweed().await))
         && let Err(error) = Box::pin(check_folder_may_go(catalog, storage, gate, whole.intent, members)).await

@@ -27,6 +27,7 @@ use super::{MARK, RENAMED_BY, TOKEN, find, requests};
 use crate::iceberg::{TableMetadata, Update, read_metadata};
 use crate::view::ViewMetadata;
 use crate::write::gate::Gate;
+use crate::write::upkeep::outdated::take_over_from_server;
 use crate::write::{Base, Commit, Intent, Kind, Operation, TableCommitter, TableWrite, Verdict, Writable, will_pass};
 
 const BACKOFF: Backoff = Backoff::from_millis(10, 500);
@@ -278,7 +279,9 @@ impl<'a> Driver<'a> {
         };
         let table = self.table.get_or_insert_with(|| TableCommitter::new(self.storage, self.commit, write));
         let tag = |snapshot_id| requests::tag(&private_mark(&intent.token), snapshot_id);
-        let updates = table.next(base).await?;
+        // These come first, since the statement may itself set one of their properties.
+        let mut updates = take_over_from_server(base);
+        updates.extend(table.next(base).await?);
         let updates = untag_expired(base, &updates).into_iter().chain(updates.iter().map(|update| json!(update)));
         // Another engine can expire a rollback's target, and delete its files, without moving `main`. No requirement asks
         // for a snapshot, but a server refuses to tag one that it lacks. So the tag is put on the target first.

@@ -2,9 +2,9 @@
 //!
 //! Each request here names a private name, tag or property, so it may be sent by anybody, and arrive at any time.
 
-mod pending;
 pub mod withdrawal;
 
+use std::future::ready;
 use std::sync::Arc;
 
 use holdfast_commit::{Note, Place, private_mark};
@@ -13,16 +13,15 @@ use holdfast_tables::error::Result;
 use holdfast_tables::storage::Storage;
 use tokio::time::{Instant, timeout_at};
 
-use self::pending::PendingDeletion;
 use self::withdrawal::Tombstone;
 use super::super::RestCatalog;
 use super::super::client::Request;
 use super::super::place::Found;
 use super::super::search::Sought;
 use super::{MARK, kind_of, requests};
-use crate::write::gate::{Disposal, Garbage, Gate, Purge, Subject};
+use crate::write::gate::{Disposal, Gate, PendingDeletion, Purge, Subject};
 use crate::write::upkeep::outdated::Outdated;
-use crate::write::{Base, Ended, Files, Identity, Intent, Kind, Leases, Operation, Settled, Verdict};
+use crate::write::{Base, Ended, Files, Identity, Intent, Kind, Leases, Operation, Settled, Verdict, will_pass};
 
 const TRIES: usize = 3;
 
@@ -122,8 +121,11 @@ impl Tidier<'_> {
                 }
                 let is_sweep = !matches!(self.patience, Patience::Until(_));
                 let is_dropped = relation.kind == Kind::Table && self.settled.verdict == Verdict::Applied;
-                if let Some(pending) = self.pending_deletion(&relation.location).filter(|_| is_sweep && is_dropped) {
-                    Box::pin(pending.finish(self.gate)).await?;
+                let is_due = is_sweep && is_dropped && self.gate.is_due;
+                if let Some(pending) = self.pending_deletion(&relation.location).filter(|_| is_due) {
+                    let load =
+                        |last| ready(Ok(Subject::Dropped { location: relation.location.clone(), last: Some(last) }));
+                    Box::pin(pending.finish(self.gate, self.intent, load)).await?;
                 }
             }
             Operation::Write(write) if !makes_private_names(self.intent) => {
@@ -259,6 +261,12 @@ impl Tidier<'_> {
             Some(found)
                 if self.settled.verdict == Verdict::Applied && found.uuid.eq_ignore_ascii_case(&dropped.uuid) =>
             {
+                // A catalog vends no credentials for a table that it has forgotten, so this one waits for its files' time.
+                // Under a private name in its own schema, it would keep that from being dropped.
+                let is_vended = self.catalog.vending.is_some() && dropped.kind == Kind::Table;
+                if is_vended && self.files_wait(&found) && place.namespace != home.namespace {
+                    return Ok(());
+                }
                 let is_gone = self.dispose(dropped.kind, place, &found).await?;
                 if !is_gone {
                     tracing::warn!(target = %self.intent, "a dropped table stays hidden, as another may have its files");
@@ -288,7 +296,7 @@ impl Tidier<'_> {
             {
                 None
             }
-            (Kind::View, _) => Some(Disposal::Forget(Garbage::default())),
+            (Kind::View, _) => Some(Disposal::default()),
             (Kind::Table, Patience::Until(deadline)) => {
                 let others = self.gate.neighbours.check_none_is_down(&self.intent.catalog).await;
                 others.map_err(|error| QueryError { code: ErrorCode::CatalogUnavailable, ..error })?;
@@ -298,20 +306,22 @@ impl Tidier<'_> {
             (Kind::Table, Patience::UntilNextSweep) => self.disposal(place, found).await?,
             (Kind::Table, Patience::Exhausted) => self.disposal(place, found).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, found.location, "the files of a dropped table stay for good");
-                (!found.is_a_folder()).then(|| Disposal::Forget(Garbage::default()))
+                (!found.is_a_folder()).then(Disposal::default)
             }),
         };
-        let (purge, garbage) = match disposal {
-            Some(Disposal::Purge(purge, outdated)) => (Some(purge), outdated),
-            Some(Disposal::Forget(garbage)) => (None, garbage),
-            None => return Ok(false),
-        };
-        let pending = self.pending_deletion(&found.location).filter(|_| !garbage.is_empty());
+        let Some(Disposal { mut purge, named, unnamed }) = disposal else { return Ok(false) };
+        // No file may go before the catalog has dropped the table, since it may refuse. After that only this list leads to them.
+        let pending = self.pending_deletion(&found.location).filter(|_| !named.is_empty() || !unnamed.is_empty());
+        let mut waits = pending.is_some() && self.files_wait(found) && self.can_delete(found).await?;
+        let garbage = if purge.is_some() && !waits { unnamed } else { named.and(unnamed) };
+        let pending = pending.filter(|_| !garbage.is_empty());
         if let Some(pending) = &pending {
-            pending.record(&found.parse()?, &garbage).await?;
+            waits &= pending.record(&found.parse()?, &garbage).await?;
         }
+        purge.take_if(|_| waits);
         let dropped = self.ask(requests::drop(kind, place, purge)).await;
         let is_over = match &dropped {
+            Ok(()) if waits => false,
             Ok(()) => {
                 let deleted = garbage.delete(self.storage).await;
                 deleted
@@ -326,9 +336,25 @@ impl Tidier<'_> {
         dropped.map(|()| true)
     }
 
+    /// If the storage refuses us that, only the catalog's purge can remove the table's files.
+    async fn can_delete(&self, found: &Found) -> Result<bool> {
+        match (Files { storage: self.storage, grant: None }).check_deletable(&found.parse()?).await {
+            Err(error) if will_pass(&error) => Err(error),
+            probe => Ok(probe.is_ok()),
+        }
+    }
+
+    /// A catalog of folders deletes a table's files as it forgets the table, and also with the schema in which that was made.
+    fn files_wait(&self, found: &Found) -> bool {
+        !self.gate.is_due && !found.is_a_folder()
+    }
+
     /// `None` if the catalog vends the credentials, as it has none for a table that it has forgotten.
     fn pending_deletion<'a>(&'a self, location: &'a str) -> Option<PendingDeletion<'a>> {
-        self.catalog.vending.is_none().then(|| PendingDeletion::new(self.storage, self.intent, location))
+        self.catalog
+            .vending
+            .is_none()
+            .then(|| PendingDeletion::of(self.intent, Files { storage: self.storage, grant: None }, location))
     }
 
     async fn disposal(&self, place: &Place, found: &Found) -> Result<Option<Disposal>> {

@@ -23,6 +23,10 @@ struct NoQueries;
 
 #[async_trait]
 impl crate::Queries for NoQueries {
+    async fn running_drops(&self) -> Result<Vec<Intent>> {
+        Ok(Vec::new())
+    }
+
     async fn in_use(&self, _: &Intent) -> Result<crate::InUse> {
         Ok(Default::default())
     }
