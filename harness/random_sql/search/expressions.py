@@ -116,3 +116,9 @@ class Expressions(LargeQueries):
     def where(self, columns: list[Column], counts: tuple[int, ...] = (0, 1, 1, 2, 3), *more: str) -> str:
         filters = [*more, *(self.filter(columns) for _ in range(self.pick(*counts)))]
         return f" WHERE {' AND '.join(filters)}" if filters else ""
+
+    def filtered(self, table: str, counts: tuple[int, ...]) -> str:
+        """A table with its filters, for a subquery. That shares no calculated fields with the query around it."""
+        outer, self.parts = self.parts, []
+        where, self.parts = self.where(self.columns_of(table, table), counts), outer
+        return table + where

@@ -75,7 +75,7 @@ class _Shapes(Expressions):
         source, columns = self.sales()
         for table, key in dict(self.rng.sample(JOINS[:3], self.pick(*joins), counts=[3, 1, 1])).items():
             own = self.columns_of(table, table)
-            side = self.pick(table, f"(SELECT * FROM {table}{self.where(own, (1,))}) {table}")
+            side = self.pick(table, f"(SELECT * FROM {self.filtered(table, (1,))}) {table}")
             source, columns = f"{source} {self.pick(*KINDS[:6])} {side} ON s.{key} = {table}.{key}", columns + own
         return source, columns
 
@@ -262,7 +262,7 @@ class _Shapes(Expressions):
     def subquery(self) -> str:
         source, columns = self.sales()
         table, key = self.pick(*JOINS)
-        rest, no = f"FROM {table}{self.where(self.columns_of(table, table), (1, 2))}", self.pick("", "", "NOT ")
+        rest, no = f"FROM {self.filtered(table, (1, 2))}", self.pick("", "", "NOT ")
         newest = self.pick(*named(columns, "day", "shipped", "cost", "order_id")).sql
         test = self.in_turn(
             f"s.{key} {no}IN (SELECT {table}.{key} {rest})",
