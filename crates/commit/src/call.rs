@@ -43,6 +43,8 @@ pub enum Call {
     FindTableAt(String),
     /// Asks whether the current table's manifest list is missing from the disk that has its metadata: `Flag`.
     IsOnAnotherDisk,
+    /// Asks whether the catalog may well deny a commit to the current table, so that a probe is worth its cost: `Flag`.
+    MayLackRight,
     /// Validates the write against the current table, or the staged one, and writes the manifests for the next request.
     Build(Content),
     /// Sends a request one time: `Answer`. After an error it may have been carried out, or may yet be.
@@ -95,6 +97,8 @@ pub enum Reply {
 pub enum Request {
     /// Commits the snapshot that was built last, if the table's UUID and `main` are still those that it was built on.
     Commit(Place),
+    /// The same, with a condition that never holds.
+    Probe(Place),
     /// Creates the statement's table or view, if the name is free.
     Create(Place),
     /// Renames whatever has the name `from`, if `to` is free.

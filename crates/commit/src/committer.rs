@@ -13,7 +13,7 @@ use crate::{
 /// The most requests that one try sends. The scheduler then begins another.
 const MOST_REQUESTS: u32 = 24;
 /// One refusal may be of a token that has just expired, or of a request that was repeated on its way.
-const REFUSALS_BELIEVED: u32 = 2;
+pub(crate) const REFUSALS_BELIEVED: u32 = 2;
 
 type Describe<'a> = Box<dyn Fn(Problem) -> QueryError + Send + Sync + 'a>;
 
@@ -32,8 +32,8 @@ pub(crate) struct Committer<'a> {
     pub requests: u32,
     /// The number of times that the present step has been refused.
     pub refusals: u32,
-    /// Whether this try has asked to mark the statement's schema.
-    pub has_marked: bool,
+    /// Whether this try has something to tidy without having asked for the change: a schema's mark, or a probe's manifests.
+    pub has_left_traces: bool,
     /// Whether this try has repeated the request without a condition, under its key.
     pub has_repeated: bool,
 }
@@ -51,7 +51,7 @@ impl<'a> Committer<'a> {
             answer: None,
             requests: 0,
             refusals: 0,
-            has_marked: false,
+            has_left_traces: false,
             has_repeated: false,
         }
     }
@@ -69,7 +69,8 @@ impl<'a> Committer<'a> {
         };
         let leaves_receipt =
             matches!(self.statement.change, Change::Snapshot { .. } | Change::Create(_) | Change::Drop { .. });
-        if leaves_receipt && (self.has_asked() || self.has_marked || self.given.in_doubt || self.note.holding.is_some())
+        if leaves_receipt
+            && (self.has_asked() || self.has_left_traces || self.given.in_doubt || self.note.holding.is_some())
         {
             return self.conclude(settled).await.map_err(Unsettled::InDoubt);
         }
@@ -123,7 +124,7 @@ impl<'a> Committer<'a> {
             self.note.settled = Some(settled.clone());
             self.record().await?;
             let is_applied = settled.verdict == Verdict::Applied;
-            let has_strays = self.given.in_doubt || self.in_doubt || self.has_marked || !is_applied;
+            let has_strays = self.given.in_doubt || self.in_doubt || self.has_left_traces || !is_applied;
             let tidy = Call::Tidy { note: self.note.clone().into(), has_strays };
             let Err(error) = self.port.call(tidy).await else { return Ok(settled) };
             if is_applied && error.code == ErrorCode::PermissionDenied && self.may_take_drop_back().await {

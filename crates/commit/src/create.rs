@@ -165,7 +165,7 @@ impl Committer<'_> {
             return Ok(());
         }
         // The request does no harm when it is late, so it puts nothing in doubt.
-        self.has_marked = true;
+        self.has_left_traces = true;
         let _ = self.port.call(Call::Send(Request::MarkNamespace(namespace.to_owned()), None)).await;
         self.note.has_bare_schema = self.is_bare(namespace).await?;
         if self.note.has_bare_schema { self.record().await } else { Ok(()) }

@@ -37,6 +37,7 @@ mod note;
 mod outcome;
 mod outstanding;
 mod place;
+mod probe;
 mod rename;
 mod sabotage;
 mod statement;

@@ -63,7 +63,10 @@ impl Committer<'_> {
             seen_file = table.metadata_file;
             let obstacle = match self.refusal().await? {
                 _ if table.place != home => Some(self.error(MOVED)),
-                None => self.build().await?,
+                None => match self.build().await? {
+                    None => self.probe(&table.place).await?,
+                    obstacle => obstacle,
+                },
                 refusal => refusal,
             };
             match obstacle {

@@ -229,8 +229,8 @@ impl World {
             }
             Call::IsDenialLocal => (Duration::ZERO, Ok(Reply::Flag(false))),
             Call::Pause => (self.random.seconds(0.01..0.5), Ok(Reply::Done)),
-            // A coordinator knows from its first request whether the catalog has keys.
-            call if matches!(call, Call::NewKey)
+            // A coordinator knows these without asking the catalog.
+            call if matches!(call, Call::NewKey | Call::MayLackRight)
                 || matches!(call, Call::ReadKeyClock if self.queries[turn.query].catalog.keys.is_none()) =>
             {
                 (Duration::ZERO, Ok(look(&mut self.queries[turn.query].catalog, &mut this_try, call)))
@@ -276,7 +276,7 @@ impl World {
         // A right that was lost is seldom back at once, though the requests that stop earlier ones may still pass.
         let makes_change = match &message.request {
             Request::Rename { from, to, .. } => [from, to].contains(&&catalog.statement.home),
-            Request::ReplaceView(_) => true,
+            Request::ReplaceView(_) | Request::Probe(_) => true,
             request => matches!(request, Request::Commit(_)) && message.files.is_some(),
         };
         catalog.truth.was_asked |= catalog.is_asked_by(&message);
@@ -371,6 +371,7 @@ fn look(catalog: &mut Catalog, this_try: &mut Try, call: Call) -> Reply {
         Call::LoadNamespace(name) => Reply::Namespace(catalog.namespace(&name)),
         Call::NewKey => Reply::Key(catalog.keys.as_mut().map(Keys::draw)),
         Call::ReadKeyClock => Reply::KeyClock(catalog.keys.as_ref().map(Keys::clock)),
+        Call::MayLackRight => Reply::Flag(catalog.is_probed),
         Call::ListPrivate => Reply::Places(catalog.private_places()),
         Call::ReadHistory => Reply::History(current.as_ref().expect("a table was found").history.clone()),
         Call::FindFiles => Reply::Flag(current.as_ref().is_some_and(|table| table.has_files)),

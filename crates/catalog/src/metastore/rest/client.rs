@@ -177,6 +177,10 @@ impl Client {
         Self { asks_for_credentials, ..self }
     }
 
+    pub fn signs_in(&self) -> bool {
+        !matches!(self.authenticator, Authenticator::Anonymous)
+    }
+
     pub fn name(&self) -> &str {
         &self.name
     }

@@ -6,6 +6,7 @@ mod commit;
 mod inventory;
 mod lookup;
 mod place;
+mod rights;
 mod search;
 mod vending;
 mod write;
@@ -20,6 +21,7 @@ use holdfast_store::Properties;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::vended::{Vended, Wanted};
 use itertools::Itertools;
+use moka::sync::Cache;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
@@ -82,6 +84,8 @@ pub struct RestCatalog {
     /// Listing those takes a request for each namespace.
     lists_nested: bool,
     vending: Option<Vending>,
+    /// The UUIDs of the tables to which the catalog has lately taken a commit.
+    writable_tables: Cache<String, ()>,
 }
 
 impl LoadedTable {
@@ -135,6 +139,7 @@ impl RestCatalog {
             // has no journal entry of its own: journal/catalogs.md is the nearest.
             lists_nested: options.switch("nested-namespaces")?.unwrap_or(false),
             vending: vends.then(Vending::new),
+            writable_tables: rights::new_cache(),
         })
     }
 

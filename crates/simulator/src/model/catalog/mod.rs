@@ -34,6 +34,8 @@ pub struct Catalog {
     serial: i64,
     /// Whether it refuses a view's version for its guard, as servers built on Iceberg's Java library do.
     heeds_guards: bool,
+    /// Whether a commit to it begins with a probe.
+    pub is_probed: bool,
     /// Present if it has idempotency keys.
     pub keys: Option<Keys>,
     /// The last version of the relation that the statement means, if that was dropped without a purge.
@@ -184,6 +186,7 @@ impl Default for Catalog {
             relations: [(place("t"), Entry::new(Kind::Table, MEANT))].into(),
             serial: 0,
             heeds_guards: true,
+            is_probed: false,
             keys: None,
             remains: None,
             truth: Truth::default(),
@@ -209,6 +212,7 @@ impl Catalog {
                 (Change::CreateSchema, None)
             }
             _ => {
+                catalog.is_probed = random.chance(0.3);
                 let mut table = Entry::new(Kind::Table, MEANT);
                 table.history.next_sequence_number = random.chance(0.7).then_some(1);
                 if random.chance(0.7) {
@@ -306,6 +310,7 @@ impl Catalog {
             Request::CreateNamespace(name) | Request::DropNamespace(name) => name == SCHEMA,
             Request::ReplaceView(_) => true,
             Request::Create(_)
+            | Request::Probe(_)
             | Request::Sign { .. }
             | Request::FenceView(_)
             | Request::MarkNamespace(_)
@@ -380,6 +385,7 @@ impl Catalog {
                 }
                 table.add_snapshot(id, Some(id.to_string()));
             }
+            Request::Probe(_) => return Err(Answer::Overtaken),
             Request::Create(place) => {
                 self.check_free(place)?;
                 let Change::Create(kind) = self.statement.change else { panic!("only a CREATE creates") };

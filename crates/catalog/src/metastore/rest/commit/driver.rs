@@ -125,6 +125,7 @@ impl<'a> Driver<'a> {
             },
             Call::FindTableAt(location) => Ok(Reply::Flag(catalog.public_table_at(&location).await?.is_some())),
             Call::IsOnAnotherDisk => self.is_on_another_disk().await.map(Reply::Flag),
+            Call::MayLackRight => catalog.may_lack_right(&self.current()?.uuid).await.map(Reply::Flag),
             Call::Build(Content::Rows) => self.build_rows().await.map(done),
             Call::Build(Content::Empty) => self.build_empty().await.map(done),
             Call::Send(request, key) => self.send(request, key).await.map(Reply::Answer),
@@ -312,6 +313,9 @@ impl<'a> Driver<'a> {
             () = sleep(LONGEST_REQUEST) => return Err(client.unavailable("it did not answer")),
             reply = client.change(&encoded) => reply?,
         };
+        if let Request::Commit(_) = request {
+            self.catalog.note_answer_to_commit(&self.current()?.uuid, &reply);
+        }
         let body = match reply {
             Ok(body) => body,
             Err(refusal) => return Ok(refusal),
@@ -337,6 +341,7 @@ impl<'a> Driver<'a> {
             (Request::Commit(place), Operation::Write(write)) => {
                 requests::commit(place, self.current()?.table()?, &write.base, &self.updates)
             }
+            (Request::Probe(place), _) => requests::probe(place, &self.updates),
             (Request::Create(place), Operation::Write(write)) if let Base::New(staged) = &write.base => {
                 requests::create_table(place, staged, &self.updates)
             }

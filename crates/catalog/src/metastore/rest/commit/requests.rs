@@ -40,6 +40,11 @@ pub fn commit(place: &Place, table: &TableMetadata, base: &Base, updates: &[Valu
     Request::post(&route(Kind::Table, place), json!({"requirements": requirements, "updates": updates}))
 }
 
+/// Asks for the updates on a table with a UUID that none has. A server checks the sender's rights first.
+pub fn probe(place: &Place, updates: &[Value]) -> Request {
+    update(Kind::Table, place, &uuid::Uuid::max().to_string(), updates.into())
+}
+
 /// The update that puts a tag on a snapshot.
 pub fn tag(name: &str, snapshot_id: i64) -> Value {
     json!({"action": "set-snapshot-ref", "ref-name": name, "type": "tag", "snapshot-id": snapshot_id})
