@@ -303,3 +303,11 @@ def test_a_request_is_repeated_only_if_its_key_outlives_a_late_copy(lifetime, co
         lake.lose_answer(RENAME)
         assert (lake.run(RENAME_T), len(sent(lake, RENAME))) == ("complete", copies)
         assert (keys(lake, RENAME)[0] is None) == (lifetime in (None, "soon"))
+
+
+def test_a_nested_namespace_is_named_with_the_separator_that_this_server_asks_for(lake):
+    nested = f'"{lake.schema}.in side"'
+    statements = [f"CREATE SCHEMA {nested}", table(1, f"{nested}.t"), table(2), f"ALTER TABLE t RENAME TO {nested}.u"]
+    assert {lake.run(sql) for sql in [*statements, f"DROP TABLE {nested}.t"]} == {"complete"}
+    assert lake.other.list_tables((lake.schema, "in side")) == [(lake.schema, "in side", "u")]
+    assert lake.direct(f"TABLE {nested}.u") == [(2,)]

@@ -28,6 +28,7 @@ use url::Url;
 
 use super::auth::Authenticator;
 use super::lookup::Features;
+use super::place::levels_of;
 use crate::metastore::breaker::Breaker;
 
 pub const TIMEOUT: Duration = Duration::from_secs(10);
@@ -80,6 +81,8 @@ struct Routes {
     /// `None` if the server does not list its routes.
     has_views: Option<bool>,
     is_seaweed: bool,
+    /// What the server asks for between the levels of a namespace in a path, as it is to be sent.
+    level_separator: Option<String>,
     /// For how long the server keeps an idempotency key. `None` if it announces no keys.
     key_lifetime: Option<Duration>,
 }
@@ -130,6 +133,10 @@ impl OwnError {
     pub fn is_transient(&self) -> bool {
         self.is_of_type(&["Throttl", "TooManyRequests", "SlowDown", "NoSuchWarehouse"])
     }
+}
+
+fn escape(segment: &str) -> String {
+    utf8_percent_encode(segment, ESCAPED).to_string()
 }
 
 /// Reads a duration of ISO 8601, such as `PT30M`.
@@ -330,8 +337,11 @@ impl Client {
         key: Option<&str>,
     ) -> Result<Reply, Unsettled> {
         let routes = self.routes().await?;
-        let prefix = routes.prefix.iter().map(String::as_str);
-        self.send(method, self.url(prefix.chain(segments.iter().copied()), query), json, key).await
+        let mut path = Vec::from_iter(segments.iter().map(|it| escape(it)));
+        if let (["namespaces", namespace, ..], Some(separator)) = (segments, &routes.level_separator) {
+            path[1] = itertools::join(levels_of(namespace).into_iter().map(escape), separator);
+        }
+        self.send(method, self.url(routes.prefix.iter().map(|it| escape(it)).chain(path), query), json, key).await
     }
 
     /// The server says under which prefix the warehouse's routes are.
@@ -343,8 +353,10 @@ impl Client {
     /// Also returns the server's time.
     async fn ask_for_routes(&self) -> Result<(Routes, Option<Duration>)> {
         let query: Vec<_> = self.warehouse.iter().map(|warehouse| ("warehouse", warehouse.as_str())).collect();
-        let reply =
-            self.send(Method::GET, self.url(["config"], &query), None, None).await.map_err(Unsettled::into_error)?;
+        let reply = self
+            .send(Method::GET, self.url([escape("config")], &query), None, None)
+            .await
+            .map_err(Unsettled::into_error)?;
         let lacks_it = || self.unavailable("it has no /v1/config for this warehouse");
         if matches!(reply.status.as_u16(), 400 | 404) {
             return Err(lacks_it());
@@ -361,14 +373,14 @@ impl Client {
         let echoed = overrides.get("prefix").map(|bucket| format!("s3://{bucket}"));
         let is_seaweed = echoed.as_ref() == defaults.get("warehouse") && (echoed.is_some() || endpoints.is_none());
         let has_views = endpoints.filter(|all| !all.is_empty()).map(|all| all.iter().any(|it| it.contains("/views")));
+        let level_separator = overrides.get("namespace-separator").or(defaults.get("namespace-separator")).cloned();
         let key_lifetime = key_lifetime.as_deref().and_then(parse_duration);
-        Ok((Routes { prefix: prefix.collect(), has_views, is_seaweed, key_lifetime }, reply.date))
+        Ok((Routes { prefix: prefix.collect(), has_views, is_seaweed, level_separator, key_lifetime }, reply.date))
     }
 
-    fn url<'a>(&self, segments: impl IntoIterator<Item = &'a str>, query: Query<'_>) -> Url {
+    fn url(&self, escaped: impl IntoIterator<Item = String>, query: Query<'_>) -> Url {
         let (mut url, base) = (self.base.clone(), self.base.path().trim_end_matches('/'));
-        let segments = segments.into_iter().map(|segment| utf8_percent_encode(segment, ESCAPED));
-        url.set_path(&format!("{base}/v1/{}", itertools::join(segments, "/")));
+        url.set_path(&format!("{base}/v1/{}", itertools::join(escaped, "/")));
         if !query.is_empty() {
             url.query_pairs_mut().extend_pairs(query);
         }
