@@ -95,9 +95,7 @@ impl<'a> Committer<'a> {
         match self.retry_local_denial(outcome).await {
             Ok(settled) => Ok(settled),
             // The scheduler knows only that there was a takeover or a lost answer, and would say `COMMIT_UNKNOWN`.
-            Err(error) if self.given.is_overdue && self.given.in_doubt && self.is_unmade_by_log(&error) => {
-                Ok(Verdict::Refused(error).into())
-            }
+            Err(error) if self.given.in_doubt && self.is_unmade_by_log(&error) => Err(Unsettled::NeverSent(error)),
             Err(error) if self.in_doubt || self.answer.is_some() => Err(Unsettled::InDoubt(error)),
             Err(error) if will_pass(&error) => Err(Unsettled::NotSent(error)),
             // The log has no request, but the look that would show a forgotten one has failed.

@@ -42,13 +42,15 @@ pub struct Settled {
 pub enum Unsettled {
     /// No request of this try has made the change, or ever will.
     NotSent(QueryError),
+    /// The same holds of every earlier try, whatever the scheduler suspects.
+    NeverSent(QueryError),
     /// A request may have made the change, or may yet.
     InDoubt(QueryError),
 }
 
 impl Unsettled {
     pub fn into_error(self) -> QueryError {
-        let (Self::NotSent(error) | Self::InDoubt(error)) = self;
+        let (Self::NotSent(error) | Self::NeverSent(error) | Self::InDoubt(error)) = self;
         error
     }
 }

@@ -192,7 +192,8 @@ fn each_rule_of_the_commit_is_missed_when_it_is_switched_off() {
     for sabotage in [Receipt, Fence, Gap, Refusal, Restore, Vanished, Once, Log, Lifetime] {
         let restores = sabotage == Restore;
         let options = Options { writes: true, restores, commit_sabotage: Some(sabotage), ..Options::default() };
-        let summary = fuzz::run_seeds(0..1000, options);
+        // A key must expire while its request is both made and unanswered, which is rare.
+        let summary = fuzz::run_seeds(0..if sabotage == Lifetime { 4000 } else { 1000 }, options);
         let caught = summary.violations.iter().filter(|(_, violation)| violation.promise == ExactlyOnce).count();
         println!("{sabotage:?}: {caught} of {} seeds break ExactlyOnce", summary.seeds);
         assert!(caught > 0);

@@ -229,6 +229,10 @@ impl Effects {
                 tracing::warn!(%query, %error, "could not commit yet");
                 CommitOutcome::NotSent(error)
             }
+            Err(Unsettled::NeverSent(error)) => {
+                tracing::warn!(%query, %error, "could not commit yet");
+                CommitOutcome::NeverSent(error)
+            }
             Err(Unsettled::InDoubt(error)) => {
                 tracing::warn!(%query, %error, "a commit has an unknown outcome");
                 CommitOutcome::Unknown(error)

@@ -69,6 +69,8 @@ pub enum CommitOutcome {
     Settled { result: Result<Segment, QueryError>, withdrawn: bool },
     /// This try changed nothing.
     NotSent(QueryError),
+    /// Nor has any earlier one, as the log shows.
+    NeverSent(QueryError),
     /// It may have been committed. The scheduler will ask again.
     Unknown(QueryError),
 }

@@ -425,6 +425,7 @@ fn report(turn: Turn, outcome: std::result::Result<Settled, Unsettled>) -> Commi
             CommitOutcome::Settled { result: Ok(count), withdrawn: false }
         }
         Err(Unsettled::NotSent(error)) => CommitOutcome::NotSent(error),
+        Err(Unsettled::NeverSent(error)) => CommitOutcome::NeverSent(error),
         Err(Unsettled::InDoubt(error)) => CommitOutcome::Unknown(error),
     }
 }

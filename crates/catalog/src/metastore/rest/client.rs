@@ -285,7 +285,7 @@ impl Client {
         };
         let reply = match sent.await {
             Ok(reply) => reply,
-            Err(Unsettled::NotSent(error)) => return Ok(Err(Answer::Busy(error))),
+            Err(Unsettled::NotSent(error) | Unsettled::NeverSent(error)) => return Ok(Err(Answer::Busy(error))),
             Err(Unsettled::InDoubt(error)) => return Err(error),
         };
         let (status, error) = (reply.status, reply.own_error());

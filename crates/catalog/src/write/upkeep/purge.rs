@@ -44,7 +44,7 @@ impl Catalog {
             }
             // An earlier try may have been made, or may yet be. Given an error for files, the commit settles that, and sends no expiry.
             files = Err(match outcome {
-                Err(Unsettled::NotSent(error) | Unsettled::InDoubt(error)) => error,
+                Err(unsettled) => unsettled.into_error(),
                 // The code of an outage would have it wait.
                 Ok(Settled { verdict: Verdict::Refused(error), .. }) if will_pass(&error) => {
                     QueryError { code: ErrorCode::CommitConflict, ..error }

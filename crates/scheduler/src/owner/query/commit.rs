@@ -177,6 +177,7 @@ impl Query {
         let (result, withdrawn) = match outcome {
             CommitOutcome::Settled { result, withdrawn } => (result, withdrawn),
             CommitOutcome::NotSent(error) if has_waited_enough && !commit.tries.in_doubt => (Err(error), true),
+            CommitOutcome::NeverSent(error) if has_waited_enough => (Err(error), true),
             CommitOutcome::Unknown(_) if Sabotage::Doubt.is_on(shared.settings.sabotage) => {
                 (Err(QueryError::new(ErrorCode::CommitConflict, "the catalog did not answer")), true)
             }
@@ -186,7 +187,7 @@ impl Query {
                 let message = format!("it cannot be told whether the write took effect: {}", error.message);
                 (Err(QueryError::new(ErrorCode::CommitUnknown, message)), false)
             }
-            CommitOutcome::NotSent(error) | CommitOutcome::Unknown(error) => {
+            CommitOutcome::NotSent(error) | CommitOutcome::NeverSent(error) | CommitOutcome::Unknown(error) => {
                 shared.counters.count(Event::CommitRepeated);
                 let is_ledgers_fault = error.code == ErrorCode::LedgerUnavailable;
                 let is_offered = !is_ledgers_fault && patience.is_some_and(|it| shared.now - commit.since >= it);
