@@ -1,4 +1,4 @@
-# On a REST catalog, a `RENAME` or `DROP` that arrives late or twice can move the next table of that name
+# On a REST catalog without idempotency keys, a `RENAME` or `DROP` that arrives late or twice can move the next table of that name
 Kind: outcome. State: open.
 
 **Found by** an outside check of `6e38e5b`.
@@ -6,7 +6,7 @@ Kind: outcome. State: open.
 **Showed.** A request is held up, a second one finishes the statement, the name is used again, and the first arrives. That struck with `DROP`, `CREATE` and `RENAME`.
 
 **Cause.** A rename has two conditions: that its source exists, and that its destination is free. The request for the old table and one for the new
-are the same bytes, so no server can refuse the one and take the other. `Idempotency-Key` is optional, and neither server that is tested heeds it.
+are the same bytes, so no server can refuse the one and take the other. Only `Idempotency-Key` tells them apart, and that is optional.
 
 **First attempt.** `DROP` and `CREATE` are mended by [the new protocol](writes-04-verdicts-by-guess.md), in which one end of each rename is a private name that can be taken away. Both ends of a
 `RENAME` are the user's. Going through a private name would leave the table with neither name in between, and waiting for a request that may be lost
@@ -27,7 +27,11 @@ answered, and a `DROP` that moves another table for a moment. To guard against t
 
 An independent test showed that the guard also ends if another engine makes the same rename, which passes for the lost request.
 
-**Workaround.** Turn off retries of `POST` in gateways. After `COMMIT_UNKNOWN`, let no other engine reuse the name while the request may still arrive.
+**With idempotency keys.** Fixed for a copy that arrives within the lifetime of its [key](../idempotency-keys.md): the request is repeated until it is answered, and every later copy gets that answer. Without keys a late copy has the bytes of a new request, so no server can refuse it, whichever engine has sent it. On any server, a request's first copy moves another table if that takes the name between the look and the request, as no rename can name a UUID.
+
+**Workaround.** Use a server with idempotency keys. Otherwise, turn off retries of `POST` in gateways. After `COMMIT_UNKNOWN`, let no other engine reuse the name while the request may still arrive.
 
 **Test.** `tests/known_issues/test_rest_protocol.py::test_a_late_rename_leaves_the_next_table_of_its_name_alone`, and the next there. For what is fixed:
-`tests/faults/test_late_requests.py::test_no_table_gets_a_name_from_which_a_late_rename_would_take_it`, and the next two there
+`tests/faults/test_late_requests.py::test_no_table_gets_a_name_from_which_a_late_rename_would_take_it`, and the next two there. With keys:
+`tests/faults/test_idempotency_keys.py::test_an_unanswered_rename_is_complete_and_its_late_copy_moves_nothing` and
+`tests/faults/test_idempotency_keys.py::test_a_replayed_rename_leaves_the_next_table_of_its_name_alone`

@@ -10,7 +10,8 @@ It even takes a schema for empty if the first ten entries of its folder are no t
 drop](writes-seaweedfs-late-drop-of-a-schema.md). The rest only the server can mend. A lock binds only those who
 take it, and neither another engine, nor another cluster, nor a request that is already on its way does. The protocol has no condition that could be added to
 either request, and whatever a client looks at may change before its request arrives. Nor can the loss be seen afterwards, as both are told of
-success, and it looks just like a drop and a create. After a rename the loser's files stay, and it can be registered again.
+success, and it looks just like a drop and a create. After a rename the loser's files stay, and can be read by their location. To register it again
+[was tried](../idempotency-keys.md#without-keys): the server makes a table with a new UUID, no columns and no rows. It announces no idempotency keys.
 
 A late `DROP SCHEMA` can still destroy the tables of a new schema of that name, if only other engines have used that. Where Holdfast may create no namespace or no view it can leave no warning or guard, so its own tables are at stake too. To guard it before it exists
 was tried: the server answers 403 to a file in a schema's folder, and 404 to a view in a schema that is missing.

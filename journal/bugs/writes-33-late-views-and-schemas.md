@@ -1,4 +1,4 @@
-# On a REST catalog, a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that arrives late or twice can undo a later statement
+# On a REST catalog without idempotency keys, a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that arrives late or twice can undo a later statement
 Kind: outcome. State: open.
 
 **Found by** an outside check of `6e38e5b`.
@@ -24,10 +24,14 @@ ten minutes what the request could undo. What remains:
 - A view on a server that lacks the Java library's checks.
 - A request for a schema or for the comment on a whole view that is later still, or that a gateway replays after it was answered. [A condition for that comment](../late-requests.md#comments-on-a-whole-view) would put the view's query at stake.
 
-**Workaround.** Turn off retries of `POST` and `DELETE` in gateways. After `COMMIT_UNKNOWN`, check the view or schema again later.
+**With idempotency keys.** Fixed, for the lifetime of the [keys](../idempotency-keys.md). Without keys a late copy has the bytes of a new request, so no server can refuse it, whichever engine has sent it.
+
+**Workaround.** Use a server with idempotency keys. Otherwise, turn off retries of `POST` and `DELETE` in gateways. After `COMMIT_UNKNOWN`, check the view or schema again later.
 
 **Test.** `tests/known_issues/test_rest_protocol.py::test_a_late_request_for_a_schema_undoes_no_later_statement`,
 `tests/known_issues/test_rest_protocol.py::test_a_late_replacement_of_a_view_undoes_none_of_another_engine` and
 `tests/known_issues/test_rest_protocol.py::test_a_replayed_comment_on_a_whole_view_undoes_no_newer_one`. For what is fixed:
 `tests/faults/test_late_requests.py::test_a_late_change_of_a_view_undoes_no_newer_one`, the next seven there, and
-`tests/faults/test_late_requests.py::test_a_late_request_for_a_schema_has_nothing_to_undo`
+`tests/faults/test_late_requests.py::test_a_late_request_for_a_schema_has_nothing_to_undo`. With keys:
+`tests/faults/test_idempotency_keys.py::test_an_unanswered_request_for_a_schema_is_complete_and_undoes_no_later_statement` and
+`tests/faults/test_idempotency_keys.py::test_a_replayed_comment_on_a_whole_view_undoes_no_newer_one`

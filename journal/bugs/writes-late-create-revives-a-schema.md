@@ -1,4 +1,4 @@
-# Through REST, a late request of a `CREATE TABLE` brings a dropped schema back until the next sweep
+# On a REST catalog without idempotency keys, a late request of a `CREATE TABLE` brings a dropped schema back until the next sweep
 Kind: outcome. State: open.
 
 **Found by** an independent check of clients' requests against the promises.
@@ -12,5 +12,10 @@ The request has no condition on its namespace. And a real schema without propert
 That needs no fault: a writer that may not set a schema's properties passes through this state in each first `CREATE`. It would also cost every listing a request for each schema.
 To create the table in a private namespace would make up only that, but servers which tie a table's location to its namespace would refuse every `CREATE`.
 
+**With idempotency keys.** Fixed, for the lifetime of the [keys](../idempotency-keys.md): any later try sends the request under the first one's key. A `CREATE` that fails before that, as when its schema is dropped meanwhile, leaves the first copy as it is without keys.
+
+**Workaround.** Use a server with idempotency keys.
+
 **Test.** `tests/known_issues/test_refused_writes.py::test_a_late_request_of_a_create_brings_back_no_dropped_schema`. For what is fixed:
-`tests/faults/test_late_requests.py::test_a_schema_that_is_created_over_what_a_late_request_has_left_stays`
+`tests/faults/test_late_requests.py::test_a_schema_that_is_created_over_what_a_late_request_has_left_stays`. With keys:
+`tests/faults/test_idempotency_keys.py::test_a_late_request_of_a_create_brings_back_no_dropped_schema`

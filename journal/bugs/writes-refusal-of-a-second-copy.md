@@ -1,4 +1,4 @@
-# On a REST catalog, a `RENAME` that a gateway repeats can be reported as failed, if another engine at once undoes it and takes the new name
+# On a REST catalog without idempotency keys, a `RENAME` that a gateway repeats can be reported as failed, if another engine at once undoes it and takes the new name
 Kind: outcome. State: open.
 
 **Found by** a review of the documents.
@@ -12,7 +12,10 @@ and so undoes the other engine's (W2). The other [requests without a condition](
 It is still told as failed if another engine has both undone it and taken its name, or filled its schema. That looks exactly like an ordinary lost race, for which W4 promises `ALREADY_EXISTS`.
 Nor does anything show a first copy if the second is denied or throttled, and the change is undone before the look.
 
-**Workaround.** Turn off retries of `POST` and `DELETE` in gateways in front of the catalog.
+**With idempotency keys.** Fixed: the second copy gets the first one's answer ([keys](../idempotency-keys.md)). Without them the catalog and the answer are the same as after an ordinary lost race.
+
+**Workaround.** Use a server with idempotency keys. Otherwise, turn off retries of `POST` and `DELETE` in gateways in front of the catalog.
 
 **Test.** `tests/known_issues/test_rest_protocol.py::test_a_repeated_rename_is_not_told_as_failed_though_others_have_made_its_refusal_true`. For what is fixed:
-`tests/faults/test_late_requests.py::test_a_rename_whose_second_copy_is_refused_is_neither_made_again_nor_told_as_failed`, and the next there
+`tests/faults/test_late_requests.py::test_a_rename_whose_second_copy_is_refused_is_neither_made_again_nor_told_as_failed`, and the next there. With keys:
+`tests/faults/test_idempotency_keys.py::test_a_rename_that_a_gateway_repeats_and_others_undo_is_neither_failed_nor_made_again`

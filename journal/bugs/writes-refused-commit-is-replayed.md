@@ -12,7 +12,11 @@ before any other commit to the table. A gateway that has kept a copy of the answ
 has moved, so a replay no longer damages the table. After a day they are left for `remove_orphan_files`. The replay still takes effect once the right is granted. A writer that may change nothing cannot break
 a request's condition, so the only other ending is `COMMIT_UNKNOWN` for every plain denial.
 
-**Cost.** A write that fails after a refused request adds a snapshot without rows.
+Where Holdfast signs in, a coordinator's first commit to a table now begins with [a probe](../idempotency-keys.md#without-keys), so a writer without the right sends nothing that can succeed. What is left takes a gateway that
+replays answered requests, and a right that is taken away within ten minutes of that coordinator's last commit to the table, or between the probe and the commit. Or it takes a catalog that denies writes though nobody signs in, or a denied `CREATE`, `DROP` or `RENAME`.
+Idempotency keys do not help, as a catalog records no denial. Every engine's denied request can be replayed so.
+
+**Cost.** A write that fails after a refused request adds a snapshot without rows. A probe is one more request.
 
 [A write that is throttled until it fails](writes-throttled-write-has-no-fence.md) is in the same position if its fence is throttled too. The collector could send the fence later, but the replay may come first all the same,
 and each sweep would write a manifest list and ask for a commit on behalf of a writer that may change nothing.
@@ -20,4 +24,5 @@ and each sweep would write a manifest list and ask for a commit on behalf of a w
 **Workaround.** Turn off retries of `POST` in gateways in front of the catalog.
 
 **Test.** `tests/known_issues/test_writes.py::test_a_refused_commit_that_a_gateway_replays_has_no_effect`. For what is fixed:
-`tests/faults/test_late_requests.py::test_an_insert_that_the_catalog_has_refused_cannot_be_replayed`, and the next two there
+`tests/faults/test_late_requests.py::test_an_insert_that_the_catalog_has_refused_cannot_be_replayed`, and the next two there, and
+`tests/faults/test_denied_writers.py::test_a_denied_write_has_no_request_that_can_be_replayed_and_leaves_no_file`
