@@ -62,6 +62,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [A catalog without a server](warehouse.md)
 - [Files of a good size, at DuckDB's cost](writing-files.md)
 - [The REST commit as a state machine](rest-commit.md)
+- [Idempotency keys](idempotency-keys.md)
 - [A warehouse whose history cannot fork](warehouse-heads.md)
 - [When a failed write's files may go](leases-on-files.md)
 - [Changing rows](changing-rows.md)
