@@ -223,6 +223,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Acting on a closed port](vetoes.md)
 - [Suspicions about the ledger and restores](leads-of-the-ledger.md)
 - [Tying access rules to tables and columns](bindings-of-rules.md)
+- [Rules that follow files](rules-that-follow-files.md)
 
 ## Words
 Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossary) has today's.

@@ -5,13 +5,14 @@ One that names no finder came up among the first fixes, from the outside checks'
 a test that is [expected to fail](../../tests/known_issues/README.md), or says why not. `make docs` writes this page from their first lines.
 
 ## Lost or damaged data
-- **Open:** [An old disk of etcd passes `holdfast check-disk` if it lacks only the last second before every coordinator stopped](cluster-old-disk-passes-its-check.md)
+- **Open:** [An old disk of etcd passes `holdfast check-disk` if it lacks only the last second before a power cut, and another member is dead](cluster-old-disk-passes-its-check.md)
 - **Open:** [A ledger that goes back in time together with its store, or by about a second, is not refused and forgets accepted queries](faults-rewind-without-a-witness.md)
 - **Open:** [With `allow-unsafe-ddl=true`, SeaweedFS's catalog can lose tables when a rename or a schema's drop is raced or late](writes-15-seaweedfs-renames-race.md)
-- **Open:** [A table in a folder of tables loses its imported files if the coordinator has started without that folder's disk](writes-empty-mount-point-of-tables.md)
-- **Open:** [A table that imports or registers files just as they are being deleted is left without them](writes-import-races-a-deletion.md)
-- **Open:** [A REST table that 0.3 created still loses its metadata files by count, if its server does not name folders after tables](writes-old-table-loses-metadata-files.md)
-- **Open:** [On a REST catalog, a gateway that replays several answered requests of a `DROP` hides or drops the next table or view of that name](writes-replayed-drop-takes-the-next-table.md)
+- **Open:** [A table in a folder of tables loses its imported files if no coordinator has ever seen its disk mounted](writes-empty-mount-point-of-tables.md)
+- **Open:** [Through REST, an expiry can remove a tag that another engine has just made](writes-expiry-cannot-give-a-tag-back.md)
+- **Open:** [A table that shares files can lose them while another cluster's `DROP` has hidden it, if that puts it back](writes-hidden-table-comes-back.md)
+- **Open:** [An import that takes longer than the deletion delay loses the files that were dropped or expired meanwhile](writes-import-races-a-deletion.md)
+- **Open:** [On a REST catalog without idempotency keys, a gateway that replays several answered requests of a `DROP` hides or drops the next table or view of that name](writes-replayed-drop-takes-the-next-table.md)
 - **Open:** [A new ledger confirms writes to a warehouse that has gone back to an older backup](writes-restored-warehouse-forks.md)
 - [While a coordinator of 0.2 was left, the new fleet's statements got no row in the history](archive-upgrade-loses-history.md)
 - [The Python client could fail over to a copy of its cluster that was made since it last asked, and write there](clients-python-fails-over-to-a-copy.md)
@@ -28,6 +29,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A coordinator that slept through a restore condemned the restored ledger, or let its results expire](cluster-woken-coordinator-writes.md)
 - [A worker that outlived a move of the store linked with the old store, and its results could not be read](cluster-worker-keeps-the-old-store.md)
 - [With the first line of a `DELETE` selected, the console's Run deleted every row](console-run-takes-half-a-delete.md)
+- [A `DELETE` that was selected within a line's comment ran without the `WHERE` of the next line](console-runs-a-delete-in-a-comment.md)
 - [The console runs half a `DELETE` unasked if the selection ends with a comment's semicolon](console-semicolon-in-a-comment.md)
 - [`up`, a worker and the embedded ledger deleted files that they had not made](faults-17-nodes-delete-strangers-files.md)
 - [The collector deleted a stranger's `statements/acme/20240131` from the store's bucket](faults-collector-deletes-statements.md)
@@ -81,6 +83,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A write to a warehouse that a gateway had refused failed, landed later, and left its table unreadable](writes-gateway-before-a-warehouse.md)
 - [An `INSERT` that a gateway had refused failed, landed later, and left its table unreadable](writes-gateways-refusal.md)
 - [A table that a `DROP` had hidden lost the files that it had imported](writes-hidden-importer-is-overlooked.md)
+- [Files were deleted that a Hive partition outside its table's folder has](writes-hive-partition-loses-its-files.md)
 - [A Hive table lost the files of a partition over which an Iceberg table had been made](writes-hive-table-around-the-files.md)
 - [A table in a namespace of over eight levels lost the files that it had imported](writes-importer-in-a-deep-namespace.md)
 - [An Iceberg table in a folder of tables lost the files that it had imported](writes-importer-in-a-folder-of-tables.md)
@@ -90,6 +93,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Names that collide in a write moved values, or put one in two columns](writes-names-that-collide.md)
 - [If a ledger's first coordinator lacks a warehouse's mount, it begins a new warehouse on its own disk](writes-new-ledger-without-the-mount.md)
 - [During an upgrade, the collector of 0.3 purged a table that the new release had dropped, though another table had its files](writes-old-collector-purges-a-new-drop.md)
+- [A REST table that 0.3 created still lost its metadata files by count, if its server does not name folders after tables](writes-old-table-loses-metadata-files.md)
 - [`remove_orphan_files` deleted the files of a table that its catalog denied or failed to load](writes-orphans-of-an-unloadable-table.md)
 - [Text that is not UTF-8 lost its bytes once its column was a partition](writes-partition-replaces-bytes-of-text.md)
 - [A warehouse's purge took `gc.enabled` from another catalog's version of the table](writes-purge-reads-anothers-gc-property.md)
@@ -123,18 +127,18 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 
 ## A write that is not what its client was told
 - **Open:** [A coordinator of 0.2 that wakes after an hour of an upgrade can overwrite a query's pages, or run an `INSERT` again](archive-old-coordinator-wakes.md)
-- **Open:** [On a REST catalog, a `RENAME` or `DROP` that arrives late or twice can move the next table of that name](writes-07-late-rename.md)
-- **Open:** [On a REST catalog, a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that arrives late or twice can undo a later statement](writes-33-late-views-and-schemas.md)
-- **Open:** [After a restart of every coordinator, cancelling a write gives `COMMIT_UNKNOWN` if its table is gone](writes-cancel-after-a-restart.md)
+- **Open:** [On a REST catalog without idempotency keys, a `RENAME` or `DROP` that arrives late or twice can move the next table of that name](writes-07-late-rename.md)
+- **Open:** [On a REST catalog without idempotency keys, a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that arrives late or twice can undo a later statement](writes-33-late-views-and-schemas.md)
+- **Open:** [After a restart of every coordinator, cancelling a write gives `COMMIT_UNKNOWN` if its table's folder has been deleted](writes-cancel-after-a-restart.md)
 - **Open:** [A clone of a cluster that was started without `holdfast adopt` can call a write cancelled or failed that the original makes](writes-clone-gives-another-outcome.md)
-- **Open:** [On a REST catalog, a `RENAME` or `DROP SCHEMA` that races another engine can be `complete` though it did not make its change](writes-complete-for-anothers-change.md)
-- **Open:** [After a restore, a `DROP` through REST that the backup lacks is made again if it is sent again, on whichever table has the name by then](writes-forgotten-drop-is-made-again.md)
-- **Open:** [A late comment on a view's column brings back an older definition for other engines, if one of them replaces the view twice before it can be stopped](writes-late-comment-for-other-engines.md)
-- **Open:** [Through REST, a late request of a `CREATE TABLE` brings a dropped schema back until the next sweep](writes-late-create-revives-a-schema.md)
+- **Open:** [On a REST catalog without idempotency keys, a `RENAME` or `DROP SCHEMA` that races another engine can be `complete` though it did not make its change](writes-complete-for-anothers-change.md)
+- **Open:** [In a cluster without a warehouse, a `DROP` through REST that a restored backup lacks is made again if it is sent again](writes-forgotten-drop-is-made-again.md)
+- **Open:** [On a REST catalog without idempotency keys, a late comment on a view's column brings back an older definition for other engines, if one of them replaces the view twice before it can be stopped](writes-late-comment-for-other-engines.md)
+- **Open:** [On a REST catalog without idempotency keys, a late request of a `CREATE TABLE` brings a dropped schema back until the next sweep](writes-late-create-revives-a-schema.md)
 - **Open:** [A write ends with `COMMIT_UNKNOWN` if its catalog cannot tell what became of it](writes-outcome-cannot-be-told.md)
-- **Open:** [On a REST catalog, a `RENAME` that a gateway repeats can be reported as failed, if another engine at once undoes it and takes the new name](writes-refusal-of-a-second-copy.md)
+- **Open:** [On a REST catalog without idempotency keys, a `RENAME` that a gateway repeats can be reported as failed, if another engine at once undoes it and takes the new name](writes-refusal-of-a-second-copy.md)
 - **Open:** [On a REST catalog, an `INSERT` that was denied can still take effect if the right is granted and a gateway then resends its commit](writes-refused-commit-is-replayed.md)
-- **Open:** [On a REST catalog, restoring etcd and the store from a backup without `holdfast adopt` can run a statement without rows a second time](writes-undone-before-a-restore.md)
+- **Open:** [In a cluster without a warehouse, restoring etcd and the store without `holdfast adopt` can run a REST catalog's statement without rows a second time](writes-undone-before-a-restore.md)
 - [The console made a write twice after a gateway's error in JSON](clients-gateway-error-passes-for-a-refusal.md)
 - [Trino's clients timed out while a statement was planned, and its write was made afterwards](clients-slow-planning-outlasts-trinos-clients.md)
 - [A repeated write whose body stalled got a final 400, and then took effect](clients-stalled-repeat-gets-400.md)
@@ -143,6 +147,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [After a restore, a write by Trino's protocol that had been made was called cancelled if the backup lacked it](cluster-restore-lacks-a-made-write.md)
 - [After a restore, a cancel answered `cancelled` for a write that had been made](cluster-restored-announcement-is-cancelled.md)
 - [The console dropped a cancel in silence when its view was left](console-cancel-is-dropped.md)
+- [The console said that a write goes on after it had ended, and then sent it again without a warning](console-question-outlives-its-write.md)
 - [A double click on the console's Run, a held key or a reload made a write twice](console-run-repeats-a-write.md)
 - [A folder ledger that was restored from a backup by hard links was not refused, and a write was made twice](faults-backup-by-hard-links.md)
 - [The shell and Python said to run a write again that went on to commit, and gave no id](promises-07-clients-invite-a-second-write.md)
@@ -182,8 +187,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [An Iceberg manifest list that is cut exactly between two blocks can lose rows without an error, if its snapshot lacks right totals](tables-cut-list-without-signs.md)
 - **Open:** [A Parquet file with wrong statistics, or with a damaged value and no checksums, gives a wrong answer and no error](tables-damage-that-looks-sound.md)
 - **Open:** [An Iceberg table that is read by location can show the rows of a commit that failed](tables-failed-commit-by-location.md)
-- **Open:** [A partitioned or external Hive table in a bucket gives a part of its rows while another engine moves its folder](tables-hive-table-that-is-being-moved.md)
-- **Open:** [An Iceberg file that is overwritten at its size is read as if it were unchanged, unless its time of writing shows that](tables-overwrite-that-keeps-its-time.md)
+- **Open:** [A plain folder gives a part of its rows while a writer that stages nothing replaces its files](tables-folder-that-is-being-replaced.md)
+- **Open:** [A Hive table in a bucket gives a part of its rows while another engine's move of its folder stalls, or if the table is external](tables-hive-table-that-is-being-moved.md)
+- **Open:** [An Iceberg file in a bucket that is overwritten at its size, within the second of a query's acceptance, is read as if it were unchanged](tables-overwrite-that-keeps-its-time.md)
 - [`holdfast attach` took a missing page in the middle of a result for its end](clients-attach-ends-at-a-missing-page.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [The language of a Trino client was ignored: names of months and separators in numbers were always American](clients-language-is-ignored.md)
@@ -204,9 +210,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [The console's Next skipped the rest of a large page](console-next-skips-rows.md)
 - [A range join that was refused memory lost rows](exec-01-band-join-executes-its-input-twice.md)
 - [`random()` in a window function's argument had two values for one row](exec-13-window-draws-a-rows-random-twice.md)
+- [`ORDER BY random() LIMIT n` gave a biased sample](exec-random-top-n-is-biased.md)
+- [`WITH RECURSIVE ... UNION` lost rows](exec-recursive-union-loses-rows.md)
+- [`ORDER BY revenue - cost, revenue LIMIT n` gave other rows than the first](exec-top-n-by-nested-keys-loses-rows.md)
 - [`ORDER BY ... LIMIT` and a second window trusted a false order of a window's results](exec-window-claims-an-order.md)
 - [A node on a copy of the ledger or the store was let in, and pages changed or were lost](faults-18-copy-passes-the-pairing.md)
 - [The list of queries left out a live one whose log could not be read, and said that it was whole](faults-listing-drops-a-live-query.md)
+- [The manual's query for the cost by tag dropped and doubled statements](history-cost-by-tag.md)
 - [`try` turned our limit on a regular expression into NULL](known-03-try-hides-regex-limit.md)
 - [A folder of Databricks gave replaced and uncommitted rows, and ids beyond 2⁵³ merged if another file had doubles](known-08-databricks-and-large-integers.md)
 - [A `uuid` column was `varbinary`, so that `TRY_CAST` to text was NULL](known-12-uuid-reads-as-bytes.md)
@@ -243,9 +253,11 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`checksum` was not Trino's for a boolean or a long decimal in a row, a `uuid` or an `ipaddress`](sql-checksum-of-rows.md)
 - [A correlated aggregate counted a row on which its condition failed, if that condition is never NULL](sql-failed-condition-counted-as-passed.md)
 - [A group of only -0.0 showed 0.0, and an aggregate's `DISTINCT` compared converted arguments](sql-group-shows-its-key.md)
+- [A `RANGE` to `infinity() FOLLOWING` was empty for the key `-infinity()`](sql-infinite-range-lacks-its-own-row.md)
 - [A `JOIN` whose `ON` was forgotten gave every pair of rows](sql-join-without-a-condition.md)
 - [A page of JSON wrote a summer after 2099 with winter's offset](sql-json-offset-after-2099.md)
 - [JSON functions turn the escape of half an emoji into `?`, so different values become equal](sql-json-replaces-a-lone-surrogate.md)
+- [Wrong values of Trino 476 were copied, which Trino has since mended](sql-mended-faults-of-trino-were-copied.md)
 - [Patterns with two fields for one thing, and floats halfway between two shortest texts, differed from Trino](sql-rare-patterns-and-digits.md)
 - [A repeated group that can match nothing captured another text than in Trino](sql-regex-empty-rounds.md)
 - [A flag within a capturing group held for the rest of the pattern](sql-regex-flags-leave-their-group.md)
@@ -291,10 +303,12 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A condition on a decimal lost the rows of a migrated file with another scale](tables-imported-bounds-in-another-scale.md)
 - [A condition on a time lost the rows of files in milliseconds that Spark's `add_files` had imported](tables-imported-bounds-in-another-unit.md)
 - [A condition on a time lost the rows of an imported file whose nanoseconds all lie within 107 days of 1970](tables-imported-nanoseconds-of-1970.md)
+- [Text that is not UTF-8 was ordered as U+FFFD, and failed a copy](tables-invalid-text-is-misordered.md)
 - [A REST catalog's refusal of a later page ended its listing](tables-later-page-of-a-rest-listing.md)
 - [After Trino's `migrate` or `add_files`, a column whose name in the files has a capital was NULL](tables-migrated-names-with-capitals.md)
 - [An Iceberg file that is overwritten with one of the same size is read as if it were unchanged](tables-overwrite-that-fits-the-manifest.md)
 - [In a plain folder, the partition `zip=007` is read as the number 7](tables-partition-loses-its-zeros.md)
+- [A partition with only JSON files was left out of a total, and sound files of other formats were called corrupt](tables-partition-of-another-format.md)
 - [A partition that was set aside as `_day=..` or staged as `_tmp_day=..` was read too](tables-partition-that-is-set-aside.md)
 - [The partition folders `zip=00501` and `zip=501` were one value, and `k=1e-7` was text](tables-partition-values.md)
 - [An index that pandas stored as a range was NULL beside other files' values](tables-range-index-of-pandas.md)
@@ -308,6 +322,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Texts that differ only in bytes that are not UTF-8 are equal, and a copy stores U+FFFD for those](tables-texts-that-differ-in-invalid-bytes.md)
 - [A listing that was cut short without a token was taken for complete](tables-truncated-listing.md)
 - [After `integer` was widened to `bigint`, conditions missed the least integers in a `truncate` partition](tables-widened-truncate-partition.md)
+- [A condition on a time lost the rows of an `hour` partition that had wrapped round](tables-wrapped-hour-partition.md)
 - [Spark's `min` and `max` gave strings that were in no row](writes-20-cut-bounds.md)
 - [A `complete` `INSERT` gave NULL for its count](writes-26-count-of-rows-is-null.md)
 - [One `INSERT` by a coordinator whose clock was a day fast spoiled the table for a day](writes-28-fast-clock.md)
@@ -320,14 +335,11 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Spark's changelog showed no deletes for a `TRUNCATE` in format version 1](writes-truncate-of-version-1.md)
 
 ## Security
-- **Open:** [A hidden column of a folder shows under its new name if files with both names are there at once](security-column-is-renamed-file-by-file.md)
+- **Open:** [A rule does not follow a file to a second table if it lies outside the restricted table's folder, or if a very large table has it without a sign](security-files-shared-outside-a-folder.md)
 - **Open:** [A query's duration and paging can reveal the range of values in rows that a view or a row filter hides](security-pruning-shows-in-metrics.md)
-- **Open:** [Renaming a server's restricted table opens a folder of another catalog that has its files](security-rename-opens-a-second-name.md)
-- **Open:** [A rule does not reach another table of the same catalog server that has some of the same files](security-shared-files-in-one-server.md)
-- **Open:** [After a rebuild that renames about a hundred columns or more at once, a rule that is written later may not follow one of them](security-thinned-name-is-forgotten.md)
-- **Open:** [An edit of the access or users file is not applied if only its modification time is set just afterwards](security-touched-file-seems-open.md)
 - **Open:** [A table that no rule allows becomes readable when it is renamed to a name that a rule's `table` allows](security-unlisted-table-is-published-by-a-rename.md)
 - [The next user of a console's tab saw the last one's statement](console-draft-outlives-sign-out.md)
+- [After a token was revoked or had expired, the tab's next user saw the last one's SQL](console-next-user-after-a-revoked-token.md)
 - [Each write without rows keeps a key in etcd for a day, outside its user's share, so one user can fill etcd](growth-verdicts-fill-etcd.md)
 - [A web page could be the admin of a cluster without users](known-10-dns-rebinding.md)
 - [One REST catalog's credential went to every other](known-secrets-go-to-every-catalog.md)
@@ -342,6 +354,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A user could keep a query out of `GET /v1/audit` by decoys under its id](security-audit-route-drops-lines.md)
 - [A page of Arrow had the booleans of rows beyond a view's `LIMIT`](security-bits-beyond-a-limit.md)
 - [A statement that met a rename was checked against one table and acted on another](security-check-and-act-meet-different-tables.md)
+- [A hidden column of a folder shows under its new name if files with both names are there at once](security-column-is-renamed-file-by-file.md)
 - [`CONSTRAINT_VIOLATION` named a hidden column](security-constraint-names-hidden-column.md)
 - [A denied table could be read by its folder once it was dropped](security-dropped-table-is-open.md)
 - [A renamed hidden column shows once its table gets an earlier name back](security-earlier-name-has-a-stale-lineage.md)
@@ -374,6 +387,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A hidden column shows after a rebuild that renames all columns and adds one](security-rebuild-with-all-new-names.md)
 - [A statement whose body was too large or malformed had no line in the audit log](security-refused-body-without-audit-line.md)
 - [A schema's rule does not follow a table that another engine has made anew and then renamed](security-remade-table-is-not-surveyed.md)
+- [Renaming a server's restricted table opens a folder of another catalog that has its files](security-rename-opens-a-second-name.md)
 - [A move between two schemas that one denying pattern fits published a table](security-rename-within-a-pattern-of-schemas.md)
 - [A renamed table leaves the rule for its former name when its catalog is renamed](security-renamed-catalog-sheds-former-names.md)
 - [Renaming a hidden or read-only column made it readable or writable](security-renamed-column-is-not-hidden.md)
@@ -384,9 +398,12 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A member of a provider's group escaped its limits through a service, or with a token that does not tell its groups](security-service-escapes-a-groups-limits.md)
 - [Through a service, a member of a group read a moved table that the group's rule did not accept](security-service-sheds-a-former-name.md)
 - [Session tokens were in errors and logs](security-session-tokens-in-errors.md)
+- [A rule does not reach another table of the same catalog server that has some of the same files](security-shared-files-in-one-server.md)
 - [A moved table opened to all readers of its new schema if one of them could read its old one](security-shared-reader-opens-a-moved-table.md)
+- [After a rebuild that renames about a hundred columns or more at once, a rule that is written later may not follow one of them](security-thinned-name-is-forgotten.md)
 - [A token with fewer groups read the results that took more](security-token-with-fewer-groups.md)
 - [A token without the claim of groups escaped the rules against its user's groups](security-token-without-groups.md)
+- [An edit of the access or users file is not applied if only its modification time is set just afterwards](security-touched-file-seems-open.md)
 - [Whether a view failed told a hidden row's values, by `try` of arithmetic on nanoseconds](security-try-of-nanosecond-arithmetic.md)
 - [A rule on a server's table does not hold where a folder or another URL reaches its files](security-two-metastores-one-table.md)
 - [A hidden column showed under a new name if its first file had only nulls in it](security-untyped-column-sheds-its-rule.md)
@@ -537,15 +554,14 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [`SHOW TABLES` can list a server's table that the user may not read, if the rule denies its files in another catalog](security-listed-though-denied-by-a-link.md)
 - **Open:** [Session properties that limit scanned bytes and CPU time are ignored for a query on another user's view](security-session-limits-beneath-a-view.md)
 - **Open:** [The select list of a correlated `IN` or `LATERAL` subquery can raise an error for a row that matches no outer row](sql-correlation-does-not-guard-every-item.md)
-- **Open:** [A select list can raise an error for a row that a sorted `LIMIT`, `QUALIFY` or an aggregate's `FILTER` then drops](sql-item-fails-for-a-row-that-is-dropped-later.md)
+- **Open:** [A subquery's item can raise an error for a row that is dropped only after a join, a union or a shared `WITH` query](sql-item-fails-for-a-row-that-is-dropped-later.md)
 - **Open:** [A valid Iceberg table fails with `CORRUPT_FILE` if Spark left its file totals too high, PyIceberg appended, and Spark's snapshots expired](tables-high-totals-after-expiry.md)
 - **Open:** [A grouping or join by the key that orders many small files runs in very few tasks, which costs time](tables-key-ranges-of-small-files.md)
-- **Open:** [Grouping by a sound part of a text is refused if another part of it is not UTF-8](tables-sound-part-of-a-text-is-refused.md)
 - **Open:** [A server catalog that is down or denies a table fails the expiries of other catalogs](writes-down-catalog-stops-upkeep.md)
 - **Open:** [A write's unused files are not deleted if their table was dropped from a REST catalog and left metadata files behind](writes-garbage-beside-stray-metadata.md)
-- **Open:** [Through REST, a `RENAME` that ends with `COMMIT_UNKNOWN` can keep dbt from building its model for ten minutes](writes-lost-rename-holds-back-its-source.md)
+- **Open:** [On a REST catalog without idempotency keys, a `RENAME` that ends with `COMMIT_UNKNOWN` can keep dbt from building its model for ten minutes](writes-lost-rename-holds-back-its-source.md)
 - **Open:** [`optimize` fails with `COMMIT_CONFLICT` if a `MERGE`, `UPDATE` or `DELETE` changes one of its files meanwhile](writes-optimize-beside-merge.md)
-- **Open:** [On a REST catalog, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)
+- **Open:** [On a REST catalog without idempotency keys, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)
 - **Open:** [A write that is taken over as it commits, and then fails, leaves its files for an hour or two, and after a denial its table's private name too](writes-private-name-awaits-a-lease.md)
 - **Open:** [In SeaweedFS's catalog, `DROP SCHEMA ... CASCADE` fails a query that is still reading one of its tables after 45 s](writes-seaweedfs-cascade-and-a-reader.md)
 - **Open:** [A REST table that its server cannot load, as after its folder was deleted, cannot be dropped](writes-unloadable-table-cannot-be-dropped.md)
@@ -567,10 +583,12 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A write through Trino's protocol outlasted `query_max_run_time` while a table's bucket was down](clients-trino-write-outlasts-its-run-time.md)
 - [`EXPLAIN (TYPE VALIDATE)` refuses some statements that run, and passes some that are refused](clients-validate-disagrees-with-running.md)
 - [A coordinator whose port refused connections during a short pause was taken to have exited](cluster-closed-port-passes-for-an-exit.md)
+- [A query's time and end left out the seconds in which no coordinator ran](cluster-elapsed-time-lacks-an-outage.md)
 - [A coordinator whose first reading of the ledger's clock came late dated its queries up to 5 s early](cluster-late-clock-dates-early.md)
 - [A query of `system.runtime.history` that is live while the store is moved fails](cluster-move-fails-a-query-of-the-history.md)
 - [The status of a write that ended before it was planned said `writes: false`](cluster-unplanned-write-passes-for-a-read.md)
 - [A login by browser that failed showed raw JSON, with no way back](console-failed-login-shows-json.md)
+- [Each Run in the console left the earlier query running](console-run-leaves-queries-running.md)
 - [The chart dropped `reuse: off`](deploy-chart-drops-reuse-off.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
@@ -722,6 +740,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A division by a constant, or a cast of an infinite date, can fail for a row that a join drops](sql-division-fails-for-a-dropped-row.md)
 - [An `EXISTS` or `IN` that was correlated by a field of a row failed, unless it was a plain condition of `WHERE`](sql-exists-on-a-field-of-a-row.md)
 - [An aggregate over a window failed for a row that its `FILTER` drops](sql-filter-of-a-window.md)
+- [A join on `a = b OR (guard AND risky = c)` failed on large tables for a row that the guard keeps away](sql-guard-of-an-alternative-key-is-lost.md)
 - [A guard with arithmetic in it, such as `n - 1 <> 0`, stopped guarding](sql-guard-with-arithmetic.md)
 - [The bound of a range that joins fails for a row that a comparison to its left drops](sql-guarded-bound-fails.md)
 - [`x IN ((SELECT ...), NULL) OR x > ...` is refused if `x` needs a cast](sql-in-list-with-subquery-and-null.md)
@@ -731,6 +750,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [The regular expression `(?:(?i)$)+` was called invalid](sql-regex-repeats-flags-and-an-anchor.md)
 - [A correlated scalar subquery raised an error for a row that matched no outer row](sql-scalar-subquery-fails-for-another-key.md)
 - [`t ANTI JOIN u` without `LEFT` or an alias was refused if `t` was named only outside its `ON`, or was not the first table](sql-semi-join-without-alias.md)
+- [A select list failed for a row that a sorted `LIMIT`, `QUALIFY` or an aggregate's `FILTER` drops](sql-top-n-fails-for-a-dropped-row.md)
 - [`UNNEST` above a correlated subquery failed with "Non-unnested column must exist in output schema"](sql-unnest-over-renamed-column.md)
 - [An aggregate of a correlated subquery failed the query though nothing read it](sql-unread-aggregate-fails-a-subquery.md)
 - [A column that nothing reads failed a correlated aggregate](sql-unused-column-fails-a-correlated-aggregate.md)
@@ -750,10 +770,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A valid file with an array of maps in Parquet's old two-level layout failed with `CORRUPT_FILE`](tables-legacy-array-of-maps.md)
 - [No Iceberg table into which DuckDB 1.4 had inserted could be read](tables-manifest-header-of-duckdb.md)
 - [A text that is not UTF-8 was refused if it was both a key and measured, as by `length`](tables-measured-key-is-refused.md)
+- [Nested namespaces could not be reached on Apache's REST server 1.11](tables-namespace-separator.md)
 - [An equality delete on a field of a struct was refused](tables-nested-equality-keys.md)
 - [One text that was not UTF-8 failed a whole `GROUP BY` or join on its column](tables-one-bad-byte-fails-a-grouping.md)
+- [A sound file was called corrupt if a NULL element of a list or map had a required struct in it](tables-required-struct-in-a-null-element.md)
 - [A slow catalog was taken for one that is down](tables-slow-catalog-taken-for-down.md)
 - [A version 1 table is called corrupt if any snapshot names its manifests without a list](tables-snapshot-without-a-manifest-list.md)
+- [Grouping by a sound part of a text was refused if another part of it was not UTF-8](tables-sound-part-of-a-text-is-refused.md)
 - [`SHOW STATS` of a partitioned Hive table was up to five minutes old](tables-stale-statistics-of-hive.md)
 - [One byte that is not UTF-8 made a column of text unreadable](tables-text-that-is-not-utf8.md)
 - [A table whose current manifest list was lost could not be read as of an earlier snapshot](tables-time-travel-needs-the-current-list.md)
@@ -762,6 +785,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [One bound that did not decode stopped an Iceberg table](tables-undecodable-bound.md)
 - [An Iceberg table that lists an unknown transform gives `CORRUPT_FILE`](tables-unknown-transform-is-corrupt.md)
 - [An unreadable value in a dropped row failed the query or not, by timing](tables-unreadable-value-in-a-dropped-row.md)
+- [A view that had the partition `zip=007` as a number was stale after the upgrade](tables-view-of-a-padded-partition.md)
 - [An Iceberg table whose totals Spark has left too high failed with `CORRUPT_FILE` after PyIceberg adds to it](tables-whole-list-taken-for-cut.md)
 - [A coordinator whose clock was behind refused a fresh Iceberg file whose size its manifest has wrong](tables-wrong-clock-refuses-a-fresh-copy.md)
 - [A file whose size in its manifest was wrong gave `SNAPSHOT_GONE` for ever](tables-wrong-size-in-a-manifest.md)
@@ -774,6 +798,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A `MERGE` that is sent just as a column is added gives `COMMIT_CONFLICT`](writes-column-added-while-planning.md)
 - [An erased row's partition value stays in a manifest if `optimize` changes the partitioning or applies equality deletes](writes-compaction-keeps-an-erased-partition.md)
 - [In SeaweedFS's catalog, several `CREATE TABLE`s at once can fail with `SCHEMA_NOT_FOUND`](writes-creates-at-once-miss-their-schema.md)
+- [Through REST, a coordinator that had lost the catalog could fail a statement that a peer would have made](writes-cut-off-owner-gives-up-early.md)
 - [A `timestamptz` default from before 1970, with a fraction of a second, fails every write to its table](writes-default-before-1970.md)
 - [A table that was still in its catalog, and whose folder had been deleted, stopped every deletion](writes-deleted-table-stops-deletion.md)
 - [The files of lost attempts stayed for good if the collector was denied their table for a while](writes-denial-leaves-lost-files.md)
