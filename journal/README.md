@@ -164,6 +164,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Finding wrong answers](finding-wrong-answers.md)
 - [Why our own searches missed what outsiders found](missed-wrong-answers.md)
 - [Reading what our libraries have fixed since our versions](fixes-in-our-libraries.md)
+- [A search that reaches the optimizations](differential-search.md)
 - [A binder of our own, and what became of the repairs](binder.md)
 - [One history, for a CTE too](one-history-for-ctes.md)
 - [Any subquery becomes joins](subqueries.md)

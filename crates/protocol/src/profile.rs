@@ -113,7 +113,6 @@ pub struct StageProfile {
     /// Of the first winner of each task too, in the order in which rows pass through them.
     pub operators: Vec<OperatorProfile>,
     /// Those that shaped the stage, and those that acted in the first winner of each task.
-    #[serde(default)]
     pub optimizations: OptimizationCounts,
 }
 
