@@ -10,6 +10,7 @@ from pathlib import Path
 import pyarrow as pa
 import pytest
 from pyarrow import orc
+from pyiceberg.catalog.sql import SqlCatalog
 
 from harness import Cluster, QueryFailed
 from harness.known_issues import outcome
@@ -151,3 +152,22 @@ def test_wrong_statistics_can_be_ignored(cluster, table):
         assert outcome(client, sql, **ignoring) == [(answer,)]
     client.query(f"CREATE TABLE w.default.mended AS TABLE {table.name}", **ignoring)
     assert outcome(client, "SELECT n FROM w.default.mended WHERE n = 9") == [(9,)]
+
+
+def test_a_commit_that_a_catalog_has_not_made_is_not_read_by_location(new_cluster, iceberg_rest, tmp_path):
+    (lake := iceberg_rest.pyiceberg()).create_namespace("sales")
+    table = lake.create_table("sales.t", pa.schema({"n": pa.int64()}), f"file://{tmp_path}/sales/t")
+    table.append(pa.table({"n": [1]}))
+    settings = {"catalog": f"lake={iceberg_rest.url}"}
+    cluster = new_cluster(tmp_path / "sales", coordinator=settings).start(1, 1)
+    assert once(cluster, "SELECT sum(n) FROM t") == [(1,)]
+
+    # A commit to another catalog leaves the same files behind as one that failed.
+    (other := SqlCatalog("other", uri=f"sqlite:///{tmp_path}/other.db")).create_namespace("sales")
+    (uncommitted := other.register_table("sales.t", table.metadata_location)).append(pa.table({"n": [2]}))
+    assert once(cluster, "SELECT sum(n) FROM t") == "SNAPSHOT_GONE"
+    assert once(cluster, "SELECT sum(n) FROM lake.sales.t") == [(1,)]
+
+    Path(uncommitted.metadata_location.removeprefix("file://")).unlink()
+    table.append(pa.table({"n": [4]}))
+    assert once(cluster, "SELECT sum(n) FROM t") == [(5,)]

@@ -19,7 +19,7 @@ use object_store::ObjectStore;
 use crate::folder::Folders;
 use crate::found::Found;
 use crate::hive::Hive;
-use crate::iceberg::{Iceberg, Wanted, metadata_tables};
+use crate::iceberg::{Iceberg, Uncommitted, Wanted, metadata_tables};
 use crate::metastore::{Definition, Metastore, Witness, refuse_overlap};
 use crate::server_locations::ServerLocations;
 use crate::snapshot::{Origin, Snapshot};
@@ -41,18 +41,20 @@ pub struct Readers {
     folders: Folders,
     hive: Hive,
     pub iceberg: Iceberg,
+    uncommitted: Uncommitted,
     /// Where the engine writes and deletes, and so where no table may be.
     pub store: Option<Address>,
 }
 
 impl Readers {
-    pub fn new(storage: Storage, store: Option<Address>) -> Self {
+    pub fn new(storage: Storage, store: Option<Address>, uncommitted: Uncommitted) -> Self {
         let footers = Footers::new(storage.clone(), FOOTER_CACHE_BYTES);
         let hive = Hive::new(footers.clone(), store.clone());
         Self {
             folders: Folders::new(storage.clone()),
             hive,
             iceberg: Iceberg::new(storage.clone(), footers),
+            uncommitted,
             storage,
             store,
         }
@@ -269,7 +271,7 @@ impl Catalog {
         wanted: Wanted,
         location: &mut Option<Location>,
     ) -> Result<Option<Arc<dyn Snapshot>>> {
-        let Readers { storage, folders, hive, iceberg, store } = &self.readers;
+        let Readers { storage, folders, hive, iceberg, uncommitted, store } = &self.readers;
         let look = |key: &(String, String)| {
             let (metastore, (schema, name)) = (self.metastore.clone(), key.clone());
             async move { metastore.load(&schema, &name).await }
@@ -291,7 +293,9 @@ impl Catalog {
                     return Ok(None);
                 }
                 match iceberg.pin_folder(&location, &children, wanted).await? {
-                    Some(snapshot) => snapshot,
+                    // An earlier snapshot can be named, and the history shows them.
+                    Some(snapshot) if wanted == Wanted::History => snapshot,
+                    Some(snapshot) => uncommitted.check(&location, &snapshot).await.map(|()| snapshot)?,
                     None => folders.pin(&location, children).await?,
                 }
             }

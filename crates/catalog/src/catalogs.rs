@@ -15,6 +15,7 @@ use object_store::ObjectStore;
 
 use crate::aliases::Source;
 use crate::catalog::{Catalog, Readers};
+use crate::iceberg::Uncommitted;
 use crate::metastore::{self, Metastore};
 use crate::write::gate::Neighbours;
 use crate::{DEFAULT_CATALOG, Positions, SYSTEM_CATALOG};
@@ -97,7 +98,8 @@ impl Catalogs {
             }
         }
         let metastores = Arc::new(Metastores(metastores));
-        let readers = Readers::new(storage.vended_by(metastores.clone()), store.cloned());
+        let readers =
+            Readers::new(storage.vended_by(metastores.clone()), store.cloned(), Uncommitted::new(&metastores.0));
         let neighbours = Neighbours::new(metastores.0.clone(), readers.storage.clone());
         // The first by name, so that all coordinators choose the same.
         let witness = metastores.0.values().find_map(|it| it.writable()?.witness()).map(Arc::new);

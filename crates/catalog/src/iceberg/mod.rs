@@ -14,6 +14,7 @@ mod statistics;
 #[cfg(test)]
 mod tests;
 mod totals;
+mod uncommitted;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub use self::declaration::{Declaration, DeclaredColumn};
 pub(crate) use self::location::{MetadataFiles, read_metadata, read_metadata_for_a_while, version as metadata_version};
 pub use self::snapshot::IcebergSnapshot;
+pub use self::uncommitted::Uncommitted;
 use crate::AsOf;
 use crate::off_thread::{off_thread, off_thread_for_a_while};
 use holdfast_tables::error::{Result, decoding};
