@@ -3,63 +3,30 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::{MemTable, TableProvider};
+use holdfast_connector::snapshot::{Origin, Snapshot};
+use holdfast_connector::table::Table;
+use holdfast_formats::Readers;
 use holdfast_protocol::ErrorCode;
 use holdfast_retry::Backoff;
-use holdfast_store::Address;
 use holdfast_tables::error::{Result, internal, unsupported};
-use holdfast_tables::footer::Footers;
 use holdfast_tables::shared_looks::SharedLooks;
-use holdfast_tables::storage::Storage;
 use itertools::Itertools;
 use object_store::ObjectStore;
 
-use crate::folder::Folders;
 use crate::found::Found;
-use crate::hive::Hive;
-use crate::iceberg::{Iceberg, Uncommitted, Wanted, metadata_tables};
-use crate::metastore::{Definition, Metastore, Witness, refuse_overlap};
+use crate::iceberg::Wanted;
+use crate::metastore::{Definition, Metastore, Witness};
 use crate::server_locations::ServerLocations;
-use crate::snapshot::{Origin, Snapshot};
-use crate::table::Table;
+use crate::uncommitted::Uncommitted;
 use crate::write::gate::Neighbours;
 use crate::write::{Kind, Turns};
-use crate::{Location, MetadataTable, Selection};
-
-const FOOTER_CACHE_BYTES: u64 = 256 << 20;
+use crate::{Location, Selection};
 
 /// A pin that meets a writer sees a file vanish or half written. It looks again a few times.
 const PIN_BACKOFF: Backoff = Backoff::from_millis(90, 360);
 const PIN_RETRIES: usize = 3;
-
-/// The readers of each table format, with their caches.
-#[derive(Clone, Debug)]
-pub struct Readers {
-    pub storage: Storage,
-    folders: Folders,
-    hive: Hive,
-    pub iceberg: Iceberg,
-    uncommitted: Uncommitted,
-    /// Where the engine writes and deletes, and so where no table may be.
-    pub store: Option<Address>,
-}
-
-impl Readers {
-    pub fn new(storage: Storage, store: Option<Address>, uncommitted: Uncommitted) -> Self {
-        let footers = Footers::new(storage.clone(), FOOTER_CACHE_BYTES);
-        let hive = Hive::new(footers.clone(), store.clone());
-        Self {
-            folders: Folders::new(storage.clone()),
-            hive,
-            iceberg: Iceberg::new(storage.clone(), footers),
-            uncommitted,
-            storage,
-            store,
-        }
-    }
-}
 
 #[derive(Clone, Debug)]
 pub struct Catalog {
@@ -67,6 +34,7 @@ pub struct Catalog {
     pub(crate) readers: Readers,
     pub(crate) turns: Turns,
     pub(crate) neighbours: Neighbours,
+    uncommitted: Uncommitted,
     /// The warehouse that records this catalog's statements, if it keeps no record of its own.
     pub(crate) witness: Option<Arc<Witness>>,
     /// See [`Self::deletion_delay`].
@@ -83,16 +51,17 @@ impl Catalog {
         metastore: Arc<dyn Metastore>,
         readers: Readers,
         neighbours: Neighbours,
+        uncommitted: Uncommitted,
         witness: Option<Arc<Witness>>,
     ) -> Self {
         let witness = witness.filter(|_| metastore.is_server());
         let locations = metastore.is_server().then(|| Arc::new(ServerLocations::new(metastore.clone())));
         let (turns, deletion_delay, definitions) = Default::default();
-        Self { metastore, readers, neighbours, witness, deletion_delay, locations, turns, definitions }
+        Self { metastore, readers, neighbours, uncommitted, witness, deletion_delay, locations, turns, definitions }
     }
 
     pub(crate) fn packing_footers_in(mut self, store: Arc<dyn ObjectStore>) -> Self {
-        self.readers.folders = self.readers.folders.packing_footers_in(store);
+        self.readers = self.readers.packing_footers_in(store);
         self
     }
 
@@ -167,7 +136,7 @@ impl Catalog {
         wanted: Wanted,
         Found { location, uuid }: &mut Found,
     ) -> Result<Option<Arc<dyn TableProvider>>> {
-        let uuid_of = |table: &dyn Snapshot| Some(table.as_iceberg()?.metadata().iceberg.uuid().to_owned());
+        let uuid_of = |table: &dyn Snapshot| table.table_uuid().map(str::to_owned);
         let mut pauses = PIN_BACKOFF.pauses().take(PIN_RETRIES);
         let is_damage = |code: &ErrorCode| matches!(code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile);
         let current = loop {
@@ -203,17 +172,14 @@ impl Catalog {
         };
         let Some(current) = current else { return Ok(None) };
         *uuid = uuid_of(current.as_ref());
-        let in_memory = |rows: RecordBatch| {
-            Ok(Some(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(internal)?) as _))
-        };
-        let snapshot = match (selection, current.as_iceberg()) {
-            (Selection::Current, _) => current,
-            (Selection::AsOf(as_of), Some(table)) => self.readers.iceberg.as_of(table, name, as_of).await?,
-            (Selection::Metadata(kind), Some(table)) => return in_memory(metadata_tables::rows(table, *kind).await?),
-            (Selection::Metadata(MetadataTable::Partitions), None) if let Some(rows) = current.hive_partitions()? => {
-                return in_memory(rows);
+        let has_no_history = || unsupported(format!("{name} is no Iceberg table, and so has no snapshots"));
+        let snapshot = match selection {
+            Selection::Current => current,
+            Selection::AsOf(as_of) => self.readers.as_of(&*current, name, as_of).await?.ok_or_else(has_no_history)?,
+            Selection::Metadata(kind) => {
+                let rows = current.metadata_table(*kind).await?.ok_or_else(has_no_history)?;
+                return Ok(Some(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(internal)?)));
             }
-            (_, None) => return Err(unsupported(format!("{name} is no Iceberg table, and so has no snapshots"))),
         };
         let origin = Box::new(Entry { catalog: self.clone(), schema: schema.to_owned(), name: name.to_owned() });
         Ok(Some(Arc::new(Table::new(origin, name, snapshot))))
@@ -271,7 +237,6 @@ impl Catalog {
         wanted: Wanted,
         location: &mut Option<Location>,
     ) -> Result<Option<Arc<dyn Snapshot>>> {
-        let Readers { storage, folders, hive, iceberg, uncommitted, store } = &self.readers;
         let look = |key: &(String, String)| {
             let (metastore, (schema, name)) = (self.metastore.clone(), key.clone());
             async move { metastore.load(&schema, &name).await }
@@ -279,28 +244,14 @@ impl Catalog {
         let definition = self.definitions.get((schema.to_owned(), name.to_owned()), look).await?;
         *location = definition.as_ref().and_then(Definition::location);
         let Some(definition) = definition else { return Ok(None) };
-        let snapshot: Arc<dyn Snapshot> = match definition {
-            Definition::Iceberg(table) => {
-                if let Some((store, location)) = store.as_ref().zip(table.location()) {
-                    refuse_overlap(&location, store)?;
-                }
-                iceberg.pin_catalogued(table, wanted).await?
-            }
-            Definition::Hive(table) => hive.pin(*table).await?,
-            Definition::Folder(location) => {
-                let children = storage.all_children(&location).await?;
-                if children.objects.is_empty() && children.common_prefixes.is_empty() && !exists {
-                    return Ok(None);
-                }
-                match iceberg.pin_folder(&location, &children, wanted).await? {
-                    // An earlier snapshot can be named, and the history shows them.
-                    Some(snapshot) if wanted == Wanted::History => snapshot,
-                    Some(snapshot) => uncommitted.check(&location, &snapshot).await.map(|()| snapshot)?,
-                    None => folders.pin(&location, children).await?,
-                }
-            }
-        };
-        Ok(Some(snapshot))
+        let snapshot = self.readers.pin(definition, exists, wanted).await?;
+        // An earlier snapshot can be named, and the history shows them.
+        if let (Some(snapshot), Some(Location::Folder(folder))) = (&snapshot, location)
+            && wanted != Wanted::History
+        {
+            self.uncommitted.check(folder, snapshot.as_ref()).await?;
+        }
+        Ok(snapshot)
     }
 }
 

@@ -5,7 +5,11 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use datafusion::catalog::TableProvider;
 use futures::future::BoxFuture;
+use holdfast_connector::{CatalogEntry, CatalogList, WritePlan, read_only};
+use holdfast_formats::Readers;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
@@ -14,11 +18,11 @@ use holdfast_tables::vended::{Vended, Vendor, Wanted};
 use object_store::ObjectStore;
 
 use crate::aliases::Source;
-use crate::catalog::{Catalog, Readers};
-use crate::iceberg::Uncommitted;
+use crate::catalog::Catalog;
 use crate::metastore::{self, Metastore};
+use crate::uncommitted::Uncommitted;
 use crate::write::gate::Neighbours;
-use crate::{DEFAULT_CATALOG, Positions, SYSTEM_CATALOG};
+use crate::{DEFAULT_CATALOG, Positions, Request, SYSTEM_CATALOG, Selection, TableName};
 
 /// A client is waiting for the pin. It is better told soon that the store is down, and to send its query again.
 const RETRY_FOR: Duration = Duration::from_secs(4);
@@ -98,12 +102,14 @@ impl Catalogs {
             }
         }
         let metastores = Arc::new(Metastores(metastores));
-        let readers =
-            Readers::new(storage.vended_by(metastores.clone()), store.cloned(), Uncommitted::new(&metastores.0));
+        let readers = Readers::new(storage.vended_by(metastores.clone()), store.cloned());
+        let uncommitted = Uncommitted::new(&metastores.0);
         let neighbours = Neighbours::new(metastores.0.clone(), readers.storage.clone());
         // The first by name, so that all coordinators choose the same.
         let witness = metastores.0.values().find_map(|it| it.writable()?.witness()).map(Arc::new);
-        let catalog = |metastore| Catalog::new(metastore, readers.clone(), neighbours.clone(), witness.clone());
+        let catalog = |metastore| {
+            Catalog::new(metastore, readers.clone(), neighbours.clone(), uncommitted.clone(), witness.clone())
+        };
         let by_name = metastores.0.iter().map(|(name, it)| (name.clone(), catalog(it.clone())));
         let sources = urls.iter().map(|given| (given.name.clone(), metastore::source(&given.url))).collect();
         Ok(Self { by_name: by_name.collect(), sources, metastores, storage: readers.storage })
@@ -176,9 +182,45 @@ impl Catalogs {
         self.by_name.get(name)
     }
 
+    /// The catalog that a write to this name goes to.
+    pub fn to_write(&self, name: &TableName) -> Result<&Catalog> {
+        self.get(&name.catalog).ok_or_else(|| read_only(name))
+    }
+
     /// In the order of their names.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &Catalog)> {
         self.by_name.iter().map(|(name, catalog)| (name.as_str(), catalog))
+    }
+}
+
+#[async_trait]
+impl CatalogList for Catalogs {
+    fn catalogs(&self) -> Vec<CatalogEntry> {
+        self.iter().map(|(name, catalog)| CatalogEntry { name: name.to_owned(), kind: catalog.kind() }).collect()
+    }
+
+    async fn schemas(&self, catalog: &str) -> Result<Vec<String>> {
+        let Some(catalog) = self.get(catalog) else { return Ok(Vec::new()) };
+        catalog.schemas().await
+    }
+
+    async fn table_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>> {
+        let Some(catalog) = self.get(catalog) else { return Ok(Vec::new()) };
+        catalog.table_names(schema).await
+    }
+
+    async fn view_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>> {
+        let Some(catalog) = self.get(catalog) else { return Ok(Vec::new()) };
+        catalog.view_names(schema).await
+    }
+
+    async fn plan_write(&self, name: &TableName, request: Request) -> Result<Box<dyn WritePlan>> {
+        Ok(Box::new(self.to_write(name)?.plan_write(name, request, None).await?))
+    }
+
+    async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>> {
+        let Some(catalog) = self.get(&name.catalog) else { return Ok(None) };
+        catalog.pin(&name.schema, &name.table, selection).await
     }
 }
 

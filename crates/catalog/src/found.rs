@@ -4,9 +4,9 @@ use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
 
 use datafusion::catalog::TableProvider;
+use holdfast_connector::table::snapshot_of;
 
 use crate::aliases::path_of;
-use crate::table::iceberg_metadata_of;
 use crate::write::Operation;
 use crate::{Intent, Location, TableName, View};
 
@@ -21,7 +21,7 @@ impl Found {
     /// With the UUID of this one, in case the name has stood for several.
     pub fn for_pinned(self, pinned: &dyn TableProvider) -> Self {
         let of_view = pinned.downcast_ref::<View>().and_then(|view| view.uuid.clone());
-        Self { uuid: of_view.or_else(|| Some(iceberg_metadata_of(pinned)?.uuid().to_owned())), ..self }
+        Self { uuid: of_view.or_else(|| Some(snapshot_of(pinned)?.table_uuid()?.to_owned())), ..self }
     }
 
     /// What identifies the table or view under any name: its UUID, or else its folder.

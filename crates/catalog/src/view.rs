@@ -1,15 +1,8 @@
 //! Views, stored as Iceberg specifies them and with the properties that Trino adds, so that either engine reads the other's.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, SchemaRef};
-use async_trait::async_trait;
-use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::internal_err;
-use datafusion::logical_expr::{Expr, TableType};
-use datafusion::physical_plan::ExecutionPlan;
-use holdfast_functions::Type;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::{Result, corrupt, internal, unsupported};
 use iceberg::spec::Schema;
@@ -17,8 +10,8 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::write::types::to_sql;
-use crate::{Alteration, ColumnChange};
+use crate::iceberg::sql_types::to_sql;
+use crate::{Alteration, ColumnChange, View};
 
 const DIALECT: &str = "trino";
 pub const OWNER: &str = "trino.run-as-owner";
@@ -34,24 +27,6 @@ const COMMENTED_OWNER: &str = "holdfast.commented-owner";
 const INTENDED_ID: &str = "holdfast.intended-id";
 /// In the summary of a [guard](ViewMetadata::guard): the id of the version that it copies.
 const SUPERSEDES: &str = "holdfast.supersedes";
-
-/// It comes out of a pin like a table. The binder puts its query in its place.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct View {
-    /// `None` unless it is from a catalog.
-    pub uuid: Option<String>,
-    pub sql: String,
-    /// Where the names in `sql` are looked for. Without them, that is where the view is.
-    pub catalog: Option<String>,
-    pub schema: Option<String>,
-    /// Spelled as the view's query does, which is how a result names them.
-    pub columns: Vec<(String, Type)>,
-    /// With whose permissions its tables are read. `None` for `SECURITY INVOKER`.
-    pub owner: Option<String>,
-    pub comment: Option<String>,
-    /// By the names of the columns that have one.
-    pub column_comments: BTreeMap<String, String>,
-}
 
 /// A `COMMENT ON` a view, or on one of its columns.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,28 +44,6 @@ impl ViewComment {
             }
             _ => Err(unsupported("only the name and the comments of a view can be altered")),
         }
-    }
-}
-
-#[async_trait]
-impl TableProvider for View {
-    fn schema(&self) -> SchemaRef {
-        let fields = self.columns.iter().map(|(name, ty)| Field::new(name.to_lowercase(), ty.to_arrow(), true));
-        Arc::new(arrow::datatypes::Schema::new(fields.collect_vec()))
-    }
-
-    fn table_type(&self) -> TableType {
-        TableType::View
-    }
-
-    async fn scan(
-        &self,
-        _: &dyn Session,
-        _: Option<&[usize]>,
-        _: &[Expr],
-        _: Option<usize>,
-    ) -> datafusion::error::Result<Arc<dyn ExecutionPlan>> {
-        internal_err!("a view is expanded, not scanned")
     }
 }
 

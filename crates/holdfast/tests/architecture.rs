@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
-const COORDINATOR_SIDE: [&str; 4] = ["coordinator", "planner", "sql", "catalog"];
+const COORDINATOR_SIDE: [&str; 6] = ["coordinator", "planner", "sql", "catalog", "formats", "connector"];
 const WORKER_SIDE: [&str; 4] = ["worker", "exec", "scan", "write"];
 
 fn root() -> &'static Path {
@@ -39,6 +39,16 @@ fn the_two_sides_never_import_each_other() {
                 "{name} imports {crossing:?}: move what they share to plan, tables or functions"
             );
         }
+    }
+}
+
+#[test]
+fn a_statement_is_planned_without_any_format_or_metastore() {
+    let imports = imports();
+    for name in ["planner", "sql", "connector"] {
+        let reached = reached(name, &imports);
+        let heavy = Vec::from_iter(["catalog", "formats", "iceberg"].into_iter().filter(|it| reached.contains(it)));
+        assert!(heavy.is_empty(), "{name} imports {heavy:?}: ask through a trait of connector");
     }
 }
 

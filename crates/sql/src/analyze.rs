@@ -1,8 +1,8 @@
 //! The path from text to plan: parse, pin, bind, optimize.
 
 use datafusion::logical_expr::LogicalPlan;
-use holdfast_catalog::Request::CreateView;
-use holdfast_catalog::{CompactionSource, Intent, Plan, TableName, has_files, snapshot_id_of, with_all_statistics};
+use holdfast_connector::Request::CreateView;
+use holdfast_connector::{CompactionSource, TableName, WritePlan, has_files, snapshot_id_of, with_all_statistics};
 use holdfast_functions::{Clock, Context, Flag, Locale, Zone};
 use holdfast_plan::write::WriteSpec;
 use holdfast_protocol::{Access, Change, Column, ErrorCode, QueryContext, QueryError};
@@ -249,18 +249,20 @@ async fn analyze_write(
     let planned = async { choose_files(planned?, &request, &pinned, &context, memory).await }.await;
     memory.run(move || {
         let ((mut plan, compacted), write) = (planned?, request.write.as_ref().expect("the caller has checked"));
-        plan.layout.take_if(|_| !write.runs_its_query());
+        if !write.runs_its_query() {
+            plan.take_layout();
+        }
         let finish = |bound: Result<Bound, SqlError>| {
             answer(&request, bound.map_err(|error| error.render(&request.sql))?, &pinned, &context, capacity)
         };
-        let analyzed = match (&write.action, &plan.layout) {
-            (WriteAction::ChangeRows(changes), _) if plan.intent.changes_anything() => {
-                let bound = bind_row_changes(changes, &request.query, &mut plan, &pinned, &context);
+        let analyzed = match (&write.action, plan.layout()) {
+            (WriteAction::ChangeRows(changes), _) if plan.changes_anything() => {
+                let bound = bind_row_changes(changes, &request.query, plan.as_mut(), &pinned, &context);
                 let (bound, finder) = bound.map_err(|error| error.render(&request.sql))?;
                 let as_bound = bound.plans.clone();
                 let analyzed = finish(Ok(bound))?;
                 let scans = reads::of_statement(as_bound, finder.as_ref());
-                plan.intent.record_scans(&scans.map_err(|error| classify(&error))?);
+                plan.record_scans(&scans.map_err(|error| classify(&error))?);
                 analyzed
             }
             (_, Some(layout)) if let Some(files) = &compacted => {
@@ -271,16 +273,15 @@ async fn analyze_write(
                 finish(bind(&statement::resolve(statement::write::COUNT, &context)?.query, &pinned, &context))?
             }
         };
-        let Plan { mut intent, layout } = plan;
         if request.mode != Mode::Run || request.description.is_some() {
             return Ok(analyzed);
         }
         if write.runs_its_query() {
-            record_reads(&mut intent, &target, &pinned, &context)?;
+            record_reads(plan.as_mut(), &target, &pinned, &context)?;
         }
-        let (kind, token) = (write.kind().to_owned(), intent.token.clone());
-        let change = Change { kind, token, has_rows: write.has_rows(), intent: intent.encode()? };
-        Ok(Analyzed { change: Some(change), write: layout.map(|layout| layout.spec), ..analyzed })
+        let (kind, token) = (write.kind().to_owned(), plan.token().to_owned());
+        let change = Change { kind, token, has_rows: write.has_rows(), intent: plan.encode()? };
+        Ok(Analyzed { change: Some(change), write: plan.take_layout().map(|layout| layout.spec), ..analyzed })
     })
 }
 
@@ -305,12 +306,12 @@ impl Repeat {
             return Err(error);
         }
         // Any request will do, since a repeat is known before its request is looked at.
-        let planned = tables.plan_write(&self.target, holdfast_catalog::Request::Insert).await;
-        let Some(Plan { intent, .. }) = planned.ok().filter(|it| it.intent.earlier_count.is_some()) else {
+        let planned = tables.plan_write(&self.target, holdfast_connector::Request::Insert).await;
+        let Some(repeated) = planned.ok().filter(|it| it.is_repeat()) else {
             return Err(error);
         };
         let Self { kind, has_rows, .. } = self;
-        let change = Change { kind, token: intent.token.clone(), has_rows, intent: intent.encode()? };
+        let change = Change { kind, token: repeated.token().to_owned(), has_rows, intent: repeated.encode()? };
         let count = || {
             plan(&statement::resolve(statement::write::COUNT, context)?, &PinnedTables::default(), context, capacity)
         };
@@ -322,33 +323,33 @@ impl Repeat {
 async fn plan_change(
     request: &Request,
     target: &TableName,
-    asked: holdfast_catalog::Request,
+    asked: holdfast_connector::Request,
     tables: &dyn Tables,
     context: &Context,
-) -> Result<Plan, QueryError> {
+) -> Result<Box<dyn WritePlan>, QueryError> {
     metadata::check_catalog(&target.catalog, tables)?;
     let plan = tables.plan_write(target, asked).await?;
     // Only now is it certain which table the name means.
     request.write.iter().try_for_each(|write| write.check_access(tables, context, &request.sql))?;
-    check_cascade(&plan.intent, tables).await?;
+    check_cascade(plan.as_ref(), tables).await?;
     if request.write.as_ref().is_some_and(|write| write.inserts()) {
-        check_unfilled_columns(target, &plan, tables)?;
+        check_unfilled_columns(target, plan.as_ref(), tables)?;
     }
     if request.shows_plan() {
-        check_explained_columns(target, &plan, tables)?;
+        check_explained_columns(target, plan.as_ref(), tables)?;
     }
     Ok(plan)
 }
 
 /// For `optimize`, also gives the files to rewrite, if there are any. Its `WHERE` only serves to prune files.
 async fn choose_files(
-    mut plan: Plan,
+    mut plan: Box<dyn WritePlan>,
     request: &Request,
     pinned: &PinnedTables,
     context: &Context,
     memory: &Memory,
-) -> Result<(Plan, Option<CompactionSource>), QueryError> {
-    if !plan.intent.changes_anything()
+) -> Result<(Box<dyn WritePlan>, Option<CompactionSource>), QueryError> {
+    if !plan.changes_anything()
         || !request.write.as_ref().is_some_and(|it| matches!(&it.action, WriteAction::Execute(it) if it.reads_rows()))
     {
         return Ok((plan, None));
@@ -367,7 +368,7 @@ async fn choose_files(
 /// Tells the intent of each table whose current rows the query reads. To read an old version is a deliberate restore,
 /// which no later change conflicts with.
 fn record_reads(
-    intent: &mut Intent,
+    plan: &mut dyn WritePlan,
     target: &TableName,
     pinned: &PinnedTables,
     context: &Context,
@@ -375,26 +376,26 @@ fn record_reads(
     for (mention, table) in reached(pinned) {
         if mention.as_of.as_ref().is_none_or(|as_of| as_of.is_current(context.clock.now_us().div_euclid(1000))) {
             let has_same_name = table.path.iter().eq([&target.catalog, &target.schema, &target.table]);
-            intent.record_read(table.provider.as_ref(), has_same_name)?;
+            plan.record_read(table.provider.as_ref(), has_same_name)?;
         }
     }
     Ok(())
 }
 
 /// To drop a schema with all in it takes the right to drop each. The error names none, since the user may not see it.
-async fn check_cascade(intent: &Intent, tables: &dyn Tables) -> Result<(), QueryError> {
-    for name in intent.cascades_to() {
+async fn check_cascade(plan: &dyn WritePlan, tables: &dyn Tables) -> Result<(), QueryError> {
+    for name in plan.cascades_to() {
         tables.find_aliases(&name).await?;
         tables.check_write(WriteTarget::Table(&name)).map_err(|denied| {
-            QueryError::new(denied.code, format!("the schema {intent} has a table or a view that you may not drop"))
+            QueryError::new(denied.code, format!("the schema {plan} has a table or a view that you may not drop"))
         })?;
     }
     Ok(())
 }
 
 /// A column that needs a value gets none from a user who may not write it, and the error for that would name it.
-fn check_unfilled_columns(table: &TableName, plan: &Plan, tables: &dyn Tables) -> Result<(), QueryError> {
-    let Some(layout) = &plan.layout else { return Ok(()) };
+fn check_unfilled_columns(table: &TableName, plan: &dyn WritePlan, tables: &dyn Tables) -> Result<(), QueryError> {
+    let Some(layout) = plan.layout() else { return Ok(()) };
     let stored = layout.spec.schema.decode().map_err(|error| classify(&error))?;
     let needed =
         layout.columns.iter().zip(stored.fields()).filter(|(it, field)| it.has_default || !field.is_nullable());
@@ -405,8 +406,8 @@ fn check_unfilled_columns(table: &TableName, plan: &Plan, tables: &dyn Tables) -
 }
 
 /// The plan of a write names every column of its table, and says by which it is partitioned.
-fn check_explained_columns(table: &TableName, plan: &Plan, tables: &dyn Tables) -> Result<(), QueryError> {
-    let columns = plan.layout.iter().flat_map(|layout| &layout.columns).map(|column| column.name.clone());
+fn check_explained_columns(table: &TableName, plan: &dyn WritePlan, tables: &dyn Tables) -> Result<(), QueryError> {
+    let columns = plan.layout().into_iter().flat_map(|layout| &layout.columns).map(|column| column.name.clone());
     let unread = columns.filter(|column| !tables.shows_column(table, column)).collect_vec();
     if unread.is_empty() {
         return Ok(());

@@ -19,6 +19,7 @@ pub mod syntax;
 mod tables;
 
 pub use analyze::{Analyzed, Pinned, analyze, analyze_pinned, check_write, pin_statement};
+pub use holdfast_connector::CatalogEntry;
 use holdfast_functions::classify;
 pub use holdfast_functions::{CATALOG, SCHEMA, Type};
 pub use metadata::{check_schema, function_reference};
@@ -27,4 +28,4 @@ pub use pin::is_own;
 pub use plan::{SharedPlan, SharedScanExec};
 pub use plan_key::PlanKey;
 pub use statement::Mode;
-pub use tables::{CatalogEntry, Definer, MemoryTables, Policy, RuleExpression, Tables, WriteTarget, catalog_to_write};
+pub use tables::{Definer, MemoryTables, Policy, RuleExpression, Tables, WriteTarget};

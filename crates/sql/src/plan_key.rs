@@ -2,7 +2,7 @@
 //!
 //! The structs are taken apart without `..`, so a new field does not compile until it has a place in the key.
 
-use holdfast_catalog::{SnapshotIdentity, identity_of};
+use holdfast_connector::{SnapshotIdentity, identity_of};
 use holdfast_functions::Context;
 use holdfast_protocol::KeyBuilder;
 

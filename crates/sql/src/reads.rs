@@ -5,7 +5,7 @@ use datafusion::common::TableReference;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::LogicalPlan;
-use holdfast_catalog::TableRead;
+use holdfast_connector::TableRead;
 
 use crate::optimize::{guard_risky_conditions, push_down};
 use crate::plan::Plans;

@@ -6,18 +6,13 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Catalog, Catalogs, Lineage, Plan, Request, Selection, TableName, View};
-use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_connector::{
+    CatalogEntry, CatalogList, Lineage, Request, Selection, TableName, View, WritePlan, read_only,
+};
+use holdfast_protocol::QueryError;
 
 use crate::statement::guards::Guards;
 use crate::{CATALOG, SCHEMA};
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct CatalogEntry {
-    pub name: String,
-    /// What Trino calls its connector.
-    pub kind: &'static str,
-}
 
 /// With whose rights a view reads, if not with those of the query's user alone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -80,11 +75,11 @@ pub trait Tables: Send + Sync {
     }
 
     /// Asked once by each statement that writes, after `check_write`. For a schema, `name.table` is empty.
-    async fn plan_write(&self, name: &TableName, _request: Request) -> Result<Plan, QueryError> {
+    async fn plan_write(&self, name: &TableName, _request: Request) -> Result<Box<dyn WritePlan>, QueryError> {
         Err(read_only(name))
     }
 
-    /// A snapshot of the table, or a [`holdfast_catalog::View`]. A query asks once for each selection, however often it names it.
+    /// A snapshot of the table, or a [`holdfast_connector::View`]. A query asks once for each selection, however often it names it.
     /// An error tells nothing that the query's user may not know.
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError>;
 
@@ -170,43 +165,30 @@ pub trait Tables: Send + Sync {
 }
 
 #[async_trait]
-impl Tables for Catalogs {
+impl<C: CatalogList> Tables for C {
     fn catalogs(&self) -> Vec<CatalogEntry> {
-        self.iter().map(|(name, catalog)| CatalogEntry { name: name.to_owned(), kind: catalog.kind() }).collect()
+        CatalogList::catalogs(self)
     }
 
     async fn schemas(&self, catalog: &str) -> Result<Vec<String>, QueryError> {
-        let Some(catalog) = self.get(catalog) else { return Ok(Vec::new()) };
-        catalog.schemas().await
+        CatalogList::schemas(self, catalog).await
     }
 
     async fn table_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>, QueryError> {
-        let Some(catalog) = self.get(catalog) else { return Ok(Vec::new()) };
-        catalog.table_names(schema).await
+        CatalogList::table_names(self, catalog, schema).await
     }
 
     async fn view_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>, QueryError> {
-        let Some(catalog) = self.get(catalog) else { return Ok(Vec::new()) };
-        catalog.view_names(schema).await
+        CatalogList::view_names(self, catalog, schema).await
     }
 
-    async fn plan_write(&self, name: &TableName, request: Request) -> Result<Plan, QueryError> {
-        catalog_to_write(self, name)?.plan_write(name, request, None).await
+    async fn plan_write(&self, name: &TableName, request: Request) -> Result<Box<dyn WritePlan>, QueryError> {
+        CatalogList::plan_write(self, name, request).await
     }
 
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
-        let Some(catalog) = self.get(&name.catalog) else { return Ok(None) };
-        catalog.pin(&name.schema, &name.table, selection).await
+        CatalogList::pin(self, name, selection).await
     }
-}
-
-/// The catalog that a write to this name goes to.
-pub fn catalog_to_write<'a>(catalogs: &'a Catalogs, name: &TableName) -> Result<&'a Catalog, QueryError> {
-    catalogs.get(&name.catalog).ok_or_else(|| read_only(name))
-}
-
-fn read_only(name: &TableName) -> QueryError {
-    QueryError::new(ErrorCode::NotSupported, format!("the catalog {} is read-only", name.catalog))
 }
 
 /// Tables that are already pinned, all in the default catalog and schema.

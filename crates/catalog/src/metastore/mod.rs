@@ -16,9 +16,10 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+pub use holdfast_formats::{Definition, refuse_overlap};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
-use holdfast_tables::error::{Result, unsupported};
+use holdfast_tables::error::Result;
 use holdfast_tables::storage::{Storage, parse_address};
 use holdfast_tables::vended::{Vended, Wanted};
 use itertools::Itertools;
@@ -27,8 +28,6 @@ use self::mounts::Mounts;
 pub use self::warehouse::WarehouseSetup;
 pub(crate) use self::warehouse::{Step, Witness};
 use crate::aliases::{Alias, Location, Matters, Place, Source};
-use crate::hive::HiveTable;
-use crate::iceberg::IcebergTable;
 use crate::write::Writable;
 use crate::{CatalogUrl, View};
 
@@ -111,14 +110,6 @@ pub trait Metastore: Debug + Send + Sync {
     }
 }
 
-#[derive(Clone)]
-pub enum Definition {
-    /// Whatever is in this folder: Parquet files, an Iceberg table, or nothing at all.
-    Folder(Address),
-    Iceberg(IcebergTable),
-    Hive(Box<HiveTable>),
-}
-
 /// What stands behind a name that a metastore has listed.
 pub enum Listed {
     Table(Definition),
@@ -162,24 +153,7 @@ pub fn source(url: &str) -> Source {
     Source { id, namespace: option("namespace").map(|namespace| namespace.to_lowercase()) }
 }
 
-impl Definition {
-    pub fn location(&self) -> Option<Location> {
-        match self {
-            Self::Folder(folder) => Some(Location::Folder(folder.clone())),
-            Self::Iceberg(table) => table.location().map(Location::Iceberg),
-            Self::Hive(table) => parse_address(table.description.root()).ok().map(Location::Folder),
-        }
-    }
-}
-
 /// Other coordinators may have been set up otherwise, so it is worth asking them.
 fn vends_nothing() -> QueryError {
     QueryError::new(ErrorCode::CatalogUnavailable, "this coordinator asks that catalog for no credentials")
-}
-
-pub fn refuse_overlap(tables: &Address, store: &Address) -> Result<()> {
-    match tables.real().below(store).or_else(|| store.below(&tables.real())) {
-        Some(_) => Err(unsupported(format!("{tables} overlaps the store, {store}; give --store a place of its own"))),
-        None => Ok(()),
-    }
 }

@@ -3,46 +3,22 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use holdfast_functions::Type;
+use holdfast_connector::{ColumnDefinition, TableDefinition};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::{Result, internal};
 use iceberg::spec::{
     FormatVersion, NestedField, Schema, SortField, SortOrder, TableMetadataBuilder, Transform, UnboundPartitionSpec,
 };
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::evolution::{can_become, namesake, with_ids_of};
 use super::properties::TableProperties;
 use super::replace;
-use super::types::to_iceberg;
 use crate::iceberg::TableMetadata;
 use crate::iceberg::parse;
+use crate::iceberg::sql_types::to_iceberg;
 use crate::view::COMMENT;
-
-#[derive(Clone, Debug, Default)]
-pub struct TableDefinition {
-    pub columns: Vec<ColumnDefinition>,
-    pub comment: Option<String>,
-    /// Those of `WITH`.
-    pub properties: Vec<(String, Property)>,
-}
-
-#[derive(Clone, Debug)]
-pub struct ColumnDefinition {
-    pub name: String,
-    pub ty: Type,
-    pub is_required: bool,
-    pub comment: Option<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Property {
-    Text(String),
-    List(Vec<String>),
-    Map(Vec<(String, String)>),
-}
 
 pub(super) struct Shape {
     pub schema: Schema,
@@ -53,6 +29,20 @@ pub(super) struct Shape {
 }
 
 impl Shape {
+    pub fn of(definition: &TableDefinition, replaced: Option<&TableMetadata>) -> Result<Self> {
+        let schema = schema(&definition.columns, replaced)?;
+        let given = definition.properties.iter().map(|(name, value)| (name.as_str(), Some(value)));
+        let TableProperties { spec, sort_order, format_version, stored, .. } = TableProperties::parse(given, &schema)?;
+        let comment = definition.comment.iter().map(|comment| (COMMENT.to_owned(), comment.clone()));
+        Ok(Self {
+            schema,
+            spec: spec.unwrap_or_default(),
+            sort_order: sort_order.unwrap_or_default(),
+            properties: comment.chain(stored).collect(),
+            format_version,
+        })
+    }
+
     /// A new table that lies nowhere yet. Its columns are numbered afresh.
     pub fn draft(&self) -> Result<TableMetadata> {
         let (schema, spec, properties) = (self.schema.clone(), self.spec.clone(), self.properties.clone());
@@ -107,20 +97,4 @@ pub(crate) fn schema(columns: &[ColumnDefinition], replaced: Option<&TableMetada
     }
     parse::check_full_names(&json!({ "fields": fields })).map_err(|error| invalid(error.to_string()))?;
     Schema::builder().with_fields(fields).build().map_err(|error| invalid(error.message()))
-}
-
-impl TableDefinition {
-    pub(super) fn shape(&self, replaced: Option<&TableMetadata>) -> Result<Shape> {
-        let schema = schema(&self.columns, replaced)?;
-        let given = self.properties.iter().map(|(name, value)| (name.as_str(), Some(value)));
-        let TableProperties { spec, sort_order, format_version, stored, .. } = TableProperties::parse(given, &schema)?;
-        let comment = self.comment.iter().map(|comment| (COMMENT.to_owned(), comment.clone()));
-        Ok(Shape {
-            schema,
-            spec: spec.unwrap_or_default(),
-            sort_order: sort_order.unwrap_or_default(),
-            properties: comment.chain(stored).collect(),
-            format_version,
-        })
-    }
 }

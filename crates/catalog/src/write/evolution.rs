@@ -5,9 +5,8 @@
 
 use std::sync::Arc;
 
+use crate::iceberg::sql_types::to_sql;
 use iceberg::spec::{ListType, MapType, NestedField, NestedFieldRef, PrimitiveType, StructType, Type};
-
-use super::types::to_sql;
 
 pub fn namesake<'a>(record: &'a StructType, name: &str) -> Option<&'a NestedFieldRef> {
     let find = |is_it: &dyn Fn(&str) -> bool| record.fields().iter().find(|field| is_it(&field.name));

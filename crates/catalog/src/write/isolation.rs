@@ -8,8 +8,8 @@ use holdfast_tables::error::Result;
 
 use super::alter::ALTERED;
 use super::{Base, Intent, Operation};
+use crate::iceberg::iceberg_metadata_of;
 use crate::iceberg::{Snapshot, TableMetadata};
-use crate::table::iceberg_metadata_of;
 
 impl Intent {
     /// Records that the statement's query reads the current rows of a table, which matters if it replaces that table.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use holdfast_functions::Type;
+use holdfast_connector::{Layout, StoredColumn};
 use holdfast_functions::partition::Transform;
 use holdfast_plan::template::EncodedSchema;
 use holdfast_plan::write::{Compression, SortKey, WriteSpec};
@@ -12,24 +12,14 @@ use itertools::Itertools;
 
 use super::metrics;
 use super::partitions::avro_name;
-use super::types::{to_file_field, to_sql};
 use crate::iceberg::TableMetadata;
+use crate::iceberg::sql_types::{to_file_field, to_sql};
 
 pub(super) const COMPRESSION: &str = "write.parquet.compression-codec";
 /// Each with Iceberg's default.
 const FILE_BYTES: (&str, u64) = ("write.target-file-size-bytes", 512 << 20);
 const ROW_GROUP_BYTES: (&str, u64) = ("write.parquet.row-group-size-bytes", 128 << 20);
 const UUID: spec::Type = spec::Type::Primitive(spec::PrimitiveType::Uuid);
-
-#[derive(Clone, Debug)]
-pub struct Layout {
-    pub columns: Vec<StoredColumn>,
-    /// Each with the position of its column.
-    pub partitioning: Vec<(usize, Transform)>,
-    /// Whether the files have each row's id after its `columns`, by which an updated row stays the same row.
-    pub has_row_ids: bool,
-    pub spec: WriteSpec,
-}
 
 /// The rows that a write adds to its table.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,14 +32,6 @@ pub(super) enum Rows {
     Copied,
 }
 
-#[derive(Clone, Debug)]
-pub struct StoredColumn {
-    pub name: String,
-    pub ty: Type,
-    /// Whether a row that leaves it out should get something other than NULL.
-    pub has_default: bool,
-}
-
 pub(super) fn compression(codec: &str) -> Option<Compression> {
     match codec.to_lowercase().as_str() {
         "zstd" => Some(Compression::Zstd),
@@ -60,69 +42,66 @@ pub(super) fn compression(codec: &str) -> Option<Compression> {
     }
 }
 
-impl Layout {
-    pub(super) fn of(table: &TableMetadata, rows: Rows, token: &str, grant: Option<Arc<str>>) -> Result<Self> {
-        let (fields, partition_fields) = match rows {
-            Rows::None => Default::default(),
-            _ => (table.current_schema().as_struct().fields(), table.default_partition_spec().fields()),
-        };
-        // A changed row inherits the sequence number of its commit, and a copied one keeps its own.
-        let lineage_columns = match rows {
-            Rows::Changed if table.next_row_id().is_some() => 1,
-            Rows::Copied if table.next_row_id().is_some() => 2,
-            _ => 0,
-        };
-        let (properties, has_row_ids) = (table.properties(), lineage_columns > 0);
-        if properties.contains_key("encryption.key-id") {
-            return Err(unsupported("writing to an encrypted table is not supported"));
-        }
-        let column = |field: &spec::NestedFieldRef| {
-            let (name, has_default) = (field.name.to_lowercase(), field.write_default.is_some());
-            to_sql(&field.field_type).map(|ty| StoredColumn { name, ty, has_default })
-        };
-        let partition = |field: &spec::PartitionField| {
-            let refused = || unsupported(format!("writing the partition field {} is not supported", field.name));
-            match (fields.iter().position(|column| column.id == field.source_id), transform(field.transform)) {
-                (_, Some(Transform::Void)) => Ok((0, Transform::Void)),
-                // A manifest list must have its bounds, and Iceberg's libraries disagree about the order of UUIDs.
-                (Some(position), Some(Transform::Identity)) if *fields[position].field_type == UUID => Err(refused()),
-                (position, transform) => position.zip(transform).ok_or_else(refused),
-            }
-        };
-        let names = partition_fields.iter().map(|field| avro_name(&field.name));
-        if let Some(name) = names.duplicates().next() {
-            return Err(unsupported(format!("two partition fields would both be called {name} in a manifest")));
-        }
-        let size =
-            |(name, default): (&str, u64)| properties.get(name).and_then(|it| it.parse().ok()).unwrap_or(default);
-        let data = properties.get("write.data.path").cloned().unwrap_or_else(|| format!("{}/data", table.location()));
-        // Readers find these by their ids, and some refuse a file that has one name twice.
-        let with_free_name = |mut field: spec::NestedField| {
-            while fields.iter().any(|column| column.name.eq_ignore_ascii_case(&field.name)) {
-                field.name.push('_');
-            }
-            Arc::new(field)
-        };
-        let lineage = &lineage_fields().map(with_free_name)[..lineage_columns];
-        let stored: Vec<_> = fields.iter().chain(lineage).map(|field| to_file_field(field)).try_collect()?;
-        let partitioning: Vec<_> = partition_fields.iter().map(partition).try_collect()?;
-        let spec = WriteSpec {
-            folder: format!("{}/{token}", data.trim_end_matches('/')),
-            landmark: None,
-            grant,
-            schema: EncodedSchema::encode(&arrow::datatypes::Schema::new(stored)).map_err(internal)?,
-            partition_fields: partitioning.len(),
-            sorting: table.default_sort_order().fields.iter().map_while(|key| sort_key(key, fields)).collect(),
-            compression: properties.get(COMPRESSION).and_then(|codec| compression(codec)).unwrap_or(Compression::Zstd),
-            file_bytes: size(FILE_BYTES),
-            row_group_bytes: size(ROW_GROUP_BYTES),
-            metrics: metrics::of(table),
-            target: None,
-            takes_only_parquet_names: false,
-            splits_in_partitions: Vec::new(),
-        };
-        Ok(Self { columns: fields.iter().map(column).try_collect()?, partitioning, has_row_ids, spec })
+pub(super) fn of(table: &TableMetadata, rows: Rows, token: &str, grant: Option<Arc<str>>) -> Result<Layout> {
+    let (fields, partition_fields) = match rows {
+        Rows::None => Default::default(),
+        _ => (table.current_schema().as_struct().fields(), table.default_partition_spec().fields()),
+    };
+    // A changed row inherits the sequence number of its commit, and a copied one keeps its own.
+    let lineage_columns = match rows {
+        Rows::Changed if table.next_row_id().is_some() => 1,
+        Rows::Copied if table.next_row_id().is_some() => 2,
+        _ => 0,
+    };
+    let (properties, has_row_ids) = (table.properties(), lineage_columns > 0);
+    if properties.contains_key("encryption.key-id") {
+        return Err(unsupported("writing to an encrypted table is not supported"));
     }
+    let column = |field: &spec::NestedFieldRef| {
+        let (name, has_default) = (field.name.to_lowercase(), field.write_default.is_some());
+        to_sql(&field.field_type).map(|ty| StoredColumn { name, ty, has_default })
+    };
+    let partition = |field: &spec::PartitionField| {
+        let refused = || unsupported(format!("writing the partition field {} is not supported", field.name));
+        match (fields.iter().position(|column| column.id == field.source_id), transform(field.transform)) {
+            (_, Some(Transform::Void)) => Ok((0, Transform::Void)),
+            // A manifest list must have its bounds, and Iceberg's libraries disagree about the order of UUIDs.
+            (Some(position), Some(Transform::Identity)) if *fields[position].field_type == UUID => Err(refused()),
+            (position, transform) => position.zip(transform).ok_or_else(refused),
+        }
+    };
+    let names = partition_fields.iter().map(|field| avro_name(&field.name));
+    if let Some(name) = names.duplicates().next() {
+        return Err(unsupported(format!("two partition fields would both be called {name} in a manifest")));
+    }
+    let size = |(name, default): (&str, u64)| properties.get(name).and_then(|it| it.parse().ok()).unwrap_or(default);
+    let data = properties.get("write.data.path").cloned().unwrap_or_else(|| format!("{}/data", table.location()));
+    // Readers find these by their ids, and some refuse a file that has one name twice.
+    let with_free_name = |mut field: spec::NestedField| {
+        while fields.iter().any(|column| column.name.eq_ignore_ascii_case(&field.name)) {
+            field.name.push('_');
+        }
+        Arc::new(field)
+    };
+    let lineage = &lineage_fields().map(with_free_name)[..lineage_columns];
+    let stored: Vec<_> = fields.iter().chain(lineage).map(|field| to_file_field(field)).try_collect()?;
+    let partitioning: Vec<_> = partition_fields.iter().map(partition).try_collect()?;
+    let spec = WriteSpec {
+        folder: format!("{}/{token}", data.trim_end_matches('/')),
+        landmark: None,
+        grant,
+        schema: EncodedSchema::encode(&arrow::datatypes::Schema::new(stored)).map_err(internal)?,
+        partition_fields: partitioning.len(),
+        sorting: table.default_sort_order().fields.iter().map_while(|key| sort_key(key, fields)).collect(),
+        compression: properties.get(COMPRESSION).and_then(|codec| compression(codec)).unwrap_or(Compression::Zstd),
+        file_bytes: size(FILE_BYTES),
+        row_group_bytes: size(ROW_GROUP_BYTES),
+        metrics: metrics::of(table),
+        target: None,
+        takes_only_parquet_names: false,
+        splits_in_partitions: Vec::new(),
+    };
+    Ok(Layout { columns: fields.iter().map(column).try_collect()?, partitioning, has_row_ids, spec })
 }
 
 /// `None` for a key that is not a column's own value, as other engines may declare. Rows are sorted by those before it.

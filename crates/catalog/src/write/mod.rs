@@ -7,6 +7,7 @@
 //! 3. [`Catalog::collect`] removes the files that no snapshot will ever name.
 
 mod alter;
+mod binding;
 mod collect;
 mod commit;
 mod definition;
@@ -36,23 +37,20 @@ mod table;
 mod ticket;
 mod traces;
 mod transition;
-pub(crate) mod types;
 pub(crate) mod upkeep;
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use holdfast_connector::{Alteration, ColumnDefinition, Layout, Property, TableDefinition, TableRead};
 use holdfast_protocol::{Lock, QueryError, QueryId};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::Storage;
 
-pub use self::alter::{Alteration, ColumnChange, ColumnPosition};
 pub use self::collect::{Collected, Ended};
 pub use self::commit::{Commit, Fence, Settled, Unsettled, Verdict};
 pub(crate) use self::commit::{Turns, will_pass};
-pub use self::definition::{ColumnDefinition, Property, TableDefinition};
-pub(crate) use self::evolution::fields_within;
 pub(crate) use self::files::Files;
 pub use self::fingerprint::Fingerprint;
 use self::gate::Gate;
@@ -60,11 +58,9 @@ pub(crate) use self::group::{Append, Status, WaitingAppends, append_all};
 pub(crate) use self::intent::SHORT_TOKEN_DIGITS;
 pub(crate) use self::intent::{Base, Identity, Operation, TableWrite};
 pub use self::intent::{Intent, Kind};
-pub use self::layout::{Layout, StoredColumn};
 pub(crate) use self::lease::{Lease, Leases};
 pub use self::outcome::{Clearance, Committed};
-pub use self::plan::{IfExists, Plan, Request};
-pub use self::rows::{RowSource, TableRead};
+pub use self::plan::Plan;
 pub(crate) use self::table::{TableCommitter, latest_writes};
 pub(crate) use self::traces::Whereabouts;
 use crate::Catalog;

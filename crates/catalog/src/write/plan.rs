@@ -3,23 +3,23 @@
 use std::collections::BTreeMap;
 
 use futures::future::OptionFuture;
+use holdfast_connector::{IfExists, Request};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::parse_address;
 use iceberg::spec::FormatVersion;
 
-use super::definition::{invalid, schema};
+use super::definition::{Shape, invalid, schema};
 use super::fingerprint::Fingerprint;
 use super::intent::Replacement;
-use super::layout::Rows;
+use super::layout::{self, Rows};
 use super::rows::RowChange;
 use super::ticket::Ticket;
-use super::types::to_iceberg;
-use super::upkeep::Procedure;
-use super::{Alteration, manifests, replace};
+use super::{Alteration, alter, manifests, replace};
 use super::{Base, ColumnDefinition, Intent, Kind, Layout, Operation, Relation, TableDefinition, TableWrite, Writable};
 use crate::catalog::meant;
+use crate::iceberg::sql_types::to_iceberg;
 use crate::iceberg::{TableMetadata, Update};
 use crate::metastore::refuse_overlap;
 use crate::view::{ViewComment, ViewMetadata};
@@ -28,75 +28,10 @@ use crate::{Catalog, TableName, View};
 const LONGEST_NAME_BYTES: usize = 255;
 
 #[derive(Clone, Debug)]
-pub enum Request {
-    CreateSchema {
-        if_not_exists: bool,
-    },
-    DropSchema {
-        if_exists: bool,
-        cascades: bool,
-    },
-    CreateTable {
-        definition: TableDefinition,
-        if_exists: IfExists,
-    },
-    Insert,
-    Execute(Procedure),
-    /// A `DELETE`, an `UPDATE` or a `MERGE`. Its intent is complete after [`Intent::record_scans`].
-    ChangeRows {
-        /// False if it only deletes.
-        adds_rows: bool,
-    },
-    Truncate,
-    Alter {
-        /// `None` for a comment on a column, which may be a table's or a view's.
-        kind: Option<Kind>,
-        if_exists: bool,
-        alteration: Alteration<holdfast_functions::Type>,
-    },
-    CreateView {
-        view: View,
-        if_exists: IfExists,
-    },
-    Drop {
-        kind: Kind,
-        if_exists: bool,
-    },
-    /// Within the catalog.
-    Rename {
-        kind: Kind,
-        if_exists: bool,
-        to_schema: String,
-        to_name: String,
-    },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum IfExists {
-    Fail,
-    Keep,
-    Replace,
-}
-
-#[derive(Clone, Debug)]
 pub struct Plan {
     pub intent: Intent,
     /// Present if the commit takes files.
     pub layout: Option<Layout>,
-}
-
-impl Request {
-    fn is_lenient(&self) -> bool {
-        match *self {
-            Self::CreateSchema { if_not_exists: lenient }
-            | Self::DropSchema { if_exists: lenient, .. }
-            | Self::Alter { if_exists: lenient, .. }
-            | Self::Drop { if_exists: lenient, .. }
-            | Self::Rename { if_exists: lenient, .. } => lenient,
-            Self::CreateTable { if_exists, .. } | Self::CreateView { if_exists, .. } => if_exists == IfExists::Keep,
-            Self::Insert | Self::Execute(_) | Self::ChangeRows { .. } | Self::Truncate => false,
-        }
-    }
 }
 
 impl Catalog {
@@ -330,12 +265,12 @@ impl Planner<'_> {
     async fn create_table(&mut self, definition: &TableDefinition) -> Result<Operation> {
         let Intent { schema: in_schema, name, token, .. } = &self.plan.intent;
         self.check_place(in_schema, name).await?;
-        let staged = self.metastore.stage(in_schema, name, token, definition.shape(None)?.draft()?).await?;
+        let staged = self.metastore.stage(in_schema, name, token, Shape::of(definition, None)?.draft()?).await?;
         self.write(&staged, Base::New(Box::new(staged.clone())), Rows::New)
     }
 
     fn replace_table(&mut self, definition: &TableDefinition, table: &TableMetadata) -> Result<Operation> {
-        let shape = definition.shape(Some(table))?;
+        let shape = Shape::of(definition, Some(table))?;
         // It must be fit to be a new table.
         shape.draft()?;
         let (last_column_id, has_other_writers) = (table.last_column_id(), self.metastore.has_other_writers());
@@ -357,13 +292,13 @@ impl Planner<'_> {
         }
         let table = &self.table(found, "altering")?;
         let alteration = alteration.map_type(|ty| to_iceberg(ty, &mut 0))?;
-        let updates = alteration.updates(table)?;
+        let updates = alter::updates(&alteration, table)?;
         if updates.is_empty() {
             return Ok(Operation::Nothing);
         }
         if updates.iter().any(|update| matches!(update, Update::SetDefaultSpec { .. })) {
             // Later writes must be able to follow the new partitioning.
-            Layout::of(&table.updated(&updates, None)?, Rows::New, &self.plan.intent.token, None)?;
+            layout::of(&table.updated(&updates, None)?, Rows::New, &self.plan.intent.token, None)?;
         }
         self.write(table, Base::Alter(alteration), Rows::None)
     }
@@ -380,7 +315,7 @@ impl Planner<'_> {
         let Intent { schema, name, token, .. } = &self.plan.intent;
         let grant = self.metastore.grant(schema, name, table.location());
         self.metadata_folder = parse_address(&manifests::folder(table)).ok().filter(|_| !matches!(base, Base::New(_)));
-        let layout = self.plan.layout.insert(Layout::of(table, rows, token, grant.clone())?);
+        let layout = self.plan.layout.insert(layout::of(table, rows, token, grant.clone())?);
         Ok(Operation::Write(Box::new(TableWrite {
             uuid: table.uuid().to_string(),
             base,

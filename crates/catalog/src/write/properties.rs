@@ -16,7 +16,7 @@ use super::Property;
 use super::definition::invalid;
 use super::evolution::namesake;
 use super::layout::{COMPRESSION, compression};
-use super::types::to_sql;
+use crate::iceberg::sql_types::to_sql;
 
 const FORMAT: &str = "write.format.default";
 /// The name of a column follows it.

@@ -8,9 +8,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::DataFusionError;
 use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::prelude::{SessionConfig, SessionContext};
-use holdfast_catalog::{
-    Catalog, CatalogUrl, Catalogs, DEFAULT_CATALOG, MetadataColumn, Selection, with_metadata_columns,
-};
+use holdfast_catalog::{Catalog, CatalogUrl, Catalogs, DEFAULT_CATALOG, Selection};
+use holdfast_connector::{MetadataColumn, with_metadata_columns};
 use holdfast_plan::scan::TableScanExec;
 use holdfast_plan::split::{Split, Splits};
 use holdfast_protocol::{QueryError, codec};

@@ -10,7 +10,7 @@
 use datafusion::common::{Column, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder};
-use holdfast_catalog::{CompactionSource, Layout};
+use holdfast_connector::{CompactionSource, Layout};
 use holdfast_functions::{Context, Type, Typed, cast, ops};
 
 use super::{Binder, Bound, PinnedTables, Result};

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
-use holdfast_catalog::AsOf;
+use holdfast_connector::AsOf;
 use holdfast_functions::{Context, Type, call, cast};
 use holdfast_protocol::ErrorCode;
 

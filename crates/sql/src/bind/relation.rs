@@ -6,7 +6,7 @@ use datafusion::catalog::TableProvider;
 use datafusion::common::{Column, ScalarValue, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
-use holdfast_catalog::{MetadataColumn, with_metadata_columns};
+use holdfast_connector::{MetadataColumn, with_metadata_columns};
 use holdfast_functions::{Type, call, cast};
 use holdfast_protocol::ErrorCode;
 use itertools::Itertools;

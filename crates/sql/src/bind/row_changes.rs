@@ -14,7 +14,7 @@
 
 use datafusion::common::TableReference;
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, lit};
-use holdfast_catalog::{Layout, Plan, RowSource};
+use holdfast_connector::{Layout, RowSource, WritePlan};
 use holdfast_functions::ops::{self, literal};
 use holdfast_functions::{Context, Type, Typed};
 use holdfast_protocol::{ErrorCode, QueryError};
@@ -35,7 +35,7 @@ use crate::syntax::ast::{
 pub fn bind_row_changes(
     changes: &RowChanges,
     query: &Query,
-    plan: &mut Plan,
+    plan: &mut dyn WritePlan,
     tables: &PinnedTables,
     context: &Context,
 ) -> Result<(Bound, Option<TableReference>)> {
@@ -44,7 +44,7 @@ pub fn bind_row_changes(
     let mut binder = Binder { names_path: names_path(query), ..Binder::new(tables, &context) };
     let (rows, old) = binder.candidates(changes, select, plan).map_err(at(query.span))?;
     let finder = old.fields[old.source.file].column.relation.clone().filter(|_| !changes.has(RowAction::Insert));
-    let layout = plan.layout.as_ref().expect("a change of rows has one");
+    let layout = plan.layout().expect("a change of rows has one");
     let changed = binder.changed_rows(rows, &Statement { changes, select, layout, old }).map_err(at(query.span))?;
     Ok((binder.into_bound(changed)?, finder))
 }
@@ -76,7 +76,12 @@ impl Statement<'_> {
 
 impl Binder<'_> {
     /// The rows, or the pairs of rows, that the clauses choose among.
-    fn candidates(&mut self, changes: &RowChanges, select: &Select, plan: &mut Plan) -> Result<(Relation, OldRows)> {
+    fn candidates(
+        &mut self,
+        changes: &RowChanges,
+        select: &Select,
+        plan: &mut dyn WritePlan,
+    ) -> Result<(Relation, OldRows)> {
         let from = select.from.as_ref().expect("the parser gives a target");
         let RelationKind::Join(join) = &from.kind else {
             let (Relation { plan, fields }, old) = self.target(from, plan)?;
@@ -94,7 +99,7 @@ impl Binder<'_> {
         Ok((Relation { plan, fields }, old))
     }
 
-    fn target(&mut self, target: &ast::Relation, plan: &mut Plan) -> Result<(Relation, OldRows)> {
+    fn target(&mut self, target: &ast::Relation, plan: &mut dyn WritePlan) -> Result<(Relation, OldRows)> {
         let table = match &target.kind {
             RelationKind::Table(table) => &self.tables[&self.mention(table)?],
             RelationKind::Aliased(table, alias) => {

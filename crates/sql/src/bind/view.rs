@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use holdfast_catalog::{View, padded_numbers_of};
+use holdfast_connector::{View, padded_numbers_of};
 use holdfast_functions::types::can_coerce;
 use holdfast_functions::{Context, RowField, Type, cast};
 use holdfast_protocol::QueryError;

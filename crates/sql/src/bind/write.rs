@@ -1,7 +1,7 @@
 //! A query's rows as a table takes them: its columns in its order and types, and then each row's partition.
 
 use datafusion::logical_expr::LogicalPlan;
-use holdfast_catalog::{Layout, StoredColumn};
+use holdfast_connector::{Layout, StoredColumn};
 use holdfast_functions::types::common_supertype;
 use holdfast_functions::{Context, Type, Typed, cast};
 use holdfast_protocol::ErrorCode;

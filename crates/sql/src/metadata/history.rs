@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use holdfast_catalog::{SYSTEM_CATALOG, TableName, View};
+use holdfast_connector::{SYSTEM_CATALOG, TableName, View};
 use holdfast_functions::Context;
 use holdfast_protocol::QueryError;
 

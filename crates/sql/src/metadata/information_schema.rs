@@ -1,7 +1,7 @@
 //! The standard's `information_schema`.
 
 use arrow::array::RecordBatch;
-use holdfast_catalog::Kind;
+use holdfast_connector::Kind;
 use holdfast_protocol::QueryError;
 
 use super::{INFORMATION_SCHEMA, Rows, all_columns, all_schemas, all_tables, all_views, yes_or_no};

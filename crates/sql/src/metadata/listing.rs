@@ -14,7 +14,7 @@ use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use holdfast_catalog::{Selection, TableName};
+use holdfast_connector::{Selection, TableName};
 use holdfast_protocol::QueryError;
 
 use crate::limits::Memory;

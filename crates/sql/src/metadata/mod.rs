@@ -15,7 +15,7 @@ pub use functions::function_reference;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 pub use history::{expand_history, is_history};
-use holdfast_catalog::{Kind, SYSTEM_CATALOG, Selection, TableName, View, comment_of, declaration_of};
+use holdfast_connector::{Kind, SYSTEM_CATALOG, Selection, TableName, View, comment_of, declaration_of};
 use holdfast_functions::Type;
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;

@@ -14,7 +14,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, TableScan, lit};
-use holdfast_catalog::{ExactStatistic, exact_statistic};
+use holdfast_connector::{ExactStatistic, exact_statistic};
 use holdfast_protocol::Optimization;
 
 use super::prune_columns;

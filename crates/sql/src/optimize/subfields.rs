@@ -21,7 +21,7 @@ use datafusion::common::{Column, Result};
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Projection, TableScan, Union};
-use holdfast_catalog::with_subfields;
+use holdfast_connector::with_subfields;
 use holdfast_functions::cast::{as_import, import};
 use holdfast_functions::nested::as_field;
 use itertools::Itertools;

@@ -14,7 +14,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result};
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, TableScan, TableScanBuilder, lit, when};
-use holdfast_catalog::with_summary_rows;
+use holdfast_connector::with_summary_rows;
 use holdfast_functions::aggregate;
 use holdfast_protocol::Optimization;
 

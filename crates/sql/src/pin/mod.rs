@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use datafusion::catalog::TableProvider;
 use futures::future::{BoxFuture, try_join_all};
-use holdfast_catalog::{MetadataTable, SYSTEM_CATALOG, Selection, TableName, View, has_files, with_statistics_ignored};
+use holdfast_connector::{
+    MetadataTable, SYSTEM_CATALOG, Selection, TableName, View, has_files, with_statistics_ignored,
+};
 use holdfast_functions::Context;
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;

@@ -1,7 +1,7 @@
 //! Parses a table's row filters and column masks, and pins the tables that their subqueries name.
 
 use futures::future::BoxFuture;
-use holdfast_catalog::TableName;
+use holdfast_connector::TableName;
 use holdfast_functions::Context;
 use holdfast_protocol::{ErrorCode, QueryError};
 

@@ -3,7 +3,7 @@
 //! After `RENAME COLUMN held TO was_held` and `ADD COLUMN held`, the filter `held IS NULL` still binds, and shows every
 //! row. The same can happen to a table in a rule's subquery, or beneath a restricted view.
 
-use holdfast_catalog::{Lineage, Shift, TableName};
+use holdfast_connector::{Lineage, Shift, TableName};
 use holdfast_protocol::QueryError;
 use itertools::Itertools;
 

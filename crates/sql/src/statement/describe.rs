@@ -1,7 +1,7 @@
 //! The statements that ask about a query instead of for its rows. Once the query is bound, each is answered by
 //! another query, of literals.
 
-use holdfast_catalog::{Declaration, DeclaredColumn, View, comment_of, declaration_of};
+use holdfast_connector::{Declaration, DeclaredColumn, View, comment_of, declaration_of};
 use holdfast_functions::{Context, Type};
 use holdfast_protocol::{Column, ErrorCode, QueryError};
 use itertools::Itertools;

@@ -8,7 +8,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::{split_binary, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, TableScan};
-use holdfast_catalog::{TableName, is_same_snapshot};
+use holdfast_connector::{TableName, is_same_snapshot};
 use holdfast_functions::Type;
 use itertools::Itertools;
 use serde_json::{Value, json};

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_catalog::{TableName, is_same_snapshot, unfiltered_partition_columns};
+use holdfast_connector::{TableName, is_same_snapshot, unfiltered_partition_columns};
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_catalog::Procedure;
+use holdfast_connector::Procedure;
 use holdfast_protocol::{ErrorCode, trino_bytes, trino_milliseconds};
 
 use super::procedure::match_arguments;

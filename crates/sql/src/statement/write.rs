@@ -1,6 +1,6 @@
 //! What a statement that writes asks of its catalog.
 
-use holdfast_catalog::{
+use holdfast_connector::{
     Alteration, ColumnChange, ColumnDefinition, Kind, Property, Request, TableDefinition, TableName, View,
     declaration_of,
 };

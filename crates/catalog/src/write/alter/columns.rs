@@ -12,12 +12,12 @@ use iceberg::spec::{PartitionSpec, Schema, Type};
 use serde_json::{Value, json};
 
 use super::{ColumnChange, ColumnPosition};
+use crate::iceberg::sql_types::to_sql;
 use crate::iceberg::{TableMetadata, Update, parse};
 use crate::write::definition::invalid;
 use crate::write::evolution::can_become;
 use crate::write::properties::BLOOM_FILTER;
 use crate::write::replace;
-use crate::write::types::to_sql;
 
 /// The starts of the properties whose names end with that of a column.
 const COLUMN_PROPERTIES: [&str; 4] = [

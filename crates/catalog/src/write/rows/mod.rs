@@ -14,8 +14,6 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::commit::RowCommitter;
 use self::reads::RecordedRead;
-pub use self::reads::TableRead;
-pub use self::source::RowSource;
 pub(super) use self::source::{AddedColumns, pinned_target, stored_column};
 pub(super) use self::validate::{Validator, may_apply};
 use crate::iceberg::TableMetadata;

@@ -4,12 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use data_encoding::BASE64;
-use datafusion::catalog::TableProvider;
 use datafusion::common::DFSchema;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use holdfast_commit::validation::Read;
+use holdfast_connector::TableRead;
 use holdfast_iceberg::{DeleteFiles, Manifest, Metadata, Scan};
 use holdfast_plan::scan::ScanSpec;
 use holdfast_protocol::{ENGINE_VERSION, codec};
@@ -20,20 +20,11 @@ use iceberg::spec::ManifestFile;
 use serde::{Deserialize, Serialize};
 
 use super::partition_filter::PartitionFilter;
-use crate::table::iceberg_snapshot_of;
+use crate::iceberg::iceberg_snapshot_of;
 use crate::write::{Base, Intent, Operation};
 
 /// A larger filter is not worth its room in the ledger.
 const MOST_FILTER_BYTES: usize = 64 << 10;
-
-/// A scan of any table.
-pub struct TableRead {
-    pub table: Arc<dyn TableProvider>,
-    /// A row that fails one of these has no bearing on the statement.
-    pub filters: Vec<Expr>,
-    /// See [`Read::needs_all_rows`].
-    pub needs_all_rows: bool,
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct RecordedRead {

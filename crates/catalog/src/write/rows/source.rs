@@ -3,30 +3,21 @@
 use std::sync::Arc;
 
 use datafusion::catalog::TableProvider;
+use holdfast_connector::RowSource;
+use holdfast_connector::table::with_columns;
 use holdfast_iceberg::types::{self, Names};
 use holdfast_tables::error::{Result, internal, unsupported};
 use holdfast_tables::schema::{MetadataColumn, TableColumn};
 use iceberg::spec::{FormatVersion, NestedField};
 
-use crate::iceberg::IcebergSnapshot;
-use crate::table::{iceberg_snapshot_of, with_columns};
+use crate::iceberg::{IcebergSnapshot, iceberg_snapshot_of};
 use crate::write::layout::lineage_fields;
 use crate::write::{Base, Intent, Operation, Plan};
-
-/// The numbers are positions among the columns of `table`.
-pub struct RowSource {
-    /// The pinned table, with more columns after those that it had.
-    pub table: Arc<dyn TableProvider>,
-    pub file: usize,
-    pub position: usize,
-    /// The id that a row's file stores for it, and the id of that file's first row. Present if the new files have ids.
-    pub row_ids: Option<[usize; 2]>,
-}
 
 impl Plan {
     /// Makes `pinned` the snapshot whose rows the statement changes. It was pinned before the write was planned, so the
     /// name may have changed hands since, or the table its columns.
-    pub fn change_rows_of(&mut self, pinned: &dyn TableProvider) -> Result<RowSource> {
+    pub(crate) fn row_source(&mut self, pinned: &dyn TableProvider) -> Result<RowSource> {
         let intent = self.intent.clone();
         let (Operation::Write(write), Some(layout)) = (&mut self.intent.operation, &mut self.layout) else {
             return Err(internal("the statement writes no table"));

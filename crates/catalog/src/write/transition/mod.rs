@@ -47,7 +47,7 @@ impl TableWrite {
 
     fn requested_updates(&self, intent: &Intent, table: &TableMetadata) -> Result<Vec<Update>> {
         if let Base::Alter(alteration) = &self.base {
-            return alteration.updates(table);
+            return super::alter::updates(alteration, table);
         }
         let Some(new) = self.base.replacement() else { return Ok(Vec::new()) };
         let fields = self.spec.fields().iter().filter(|field| field.transform != Transform::Void);

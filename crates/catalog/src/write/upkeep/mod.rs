@@ -21,6 +21,7 @@ mod source;
 
 use std::time::Duration;
 
+use holdfast_connector::Procedure;
 use holdfast_tables::error::{Result, unsupported};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +30,6 @@ pub use self::deletion::Deletion;
 use self::expiry::Expiry;
 pub(super) use self::lost_references::LostReferences;
 pub(crate) use self::orphans::OrphanRemoval;
-pub use self::source::CompactionSource;
 use super::gate::allows_deletion;
 use super::layout::Rows;
 use super::plan::Planner;
@@ -38,27 +38,6 @@ use crate::Catalog;
 use crate::iceberg::{TableMetadata, Update};
 
 const MAX_SNAPSHOT_AGE: &str = "history.expire.max-snapshot-age-ms";
-
-#[derive(Clone, Copy, Debug)]
-pub enum Procedure {
-    /// Its intent is complete after [`Plan::choose_files`](super::Plan::choose_files).
-    Optimize {
-        file_size_threshold: u64,
-    },
-    OptimizeManifests,
-    ExpireSnapshots {
-        retention: Duration,
-        /// Whether the statement names no retention, so that a longer one of the table counts.
-        is_default: bool,
-        retain_last: Option<usize>,
-    },
-    RemoveOrphanFiles {
-        retention: Duration,
-    },
-    RollbackToSnapshot {
-        snapshot_id: i64,
-    },
-}
 
 /// What a procedure's commit does.
 #[derive(Clone, Debug, Serialize, Deserialize)]

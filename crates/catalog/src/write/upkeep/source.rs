@@ -6,6 +6,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use datafusion::common::Statistics;
+use holdfast_connector::snapshot::{Found, Pruned, Search, Snapshot};
+use holdfast_connector::table::with_snapshot;
+use holdfast_connector::{CompactionSource, RowLineage};
 use holdfast_functions::classify;
 use holdfast_plan::scan::TableScanExec;
 use holdfast_plan::split::Split;
@@ -16,34 +19,15 @@ use iceberg::spec::{NestedField, PrimitiveType};
 
 use super::Upkeep;
 use super::selection::{Chosen, select};
-use crate::snapshot::{Found, Pruned, Search, Snapshot};
-use crate::table::with_snapshot;
 use crate::write::layout::lineage_fields;
 use crate::write::removal::may_show_deleted_rows;
 use crate::write::rows::{AddedColumns, pinned_target, stored_column};
 use crate::write::{Base, Operation, Plan, TableRead};
 
-/// The numbers are positions among the columns of `table`.
-pub struct CompactionSource {
-    /// It has only the rows to copy.
-    pub table: Arc<dyn TableProvider>,
-    /// Present if the new files have these columns.
-    pub lineage: Option<Lineage>,
-}
-
-/// What gives a row's id and the sequence number of its last update. It inherits each that its file does not store.
-pub struct Lineage {
-    pub stored_row_id: usize,
-    pub first_row_id: usize,
-    pub position: usize,
-    pub stored_sequence_number: usize,
-    pub sequence_number: usize,
-}
-
 impl Plan {
     /// Completes a compaction's intent. `read` is the scan of `pinned` by its `WHERE`, unless that passes no row.
     /// If there is nothing to do it returns `None`, and the intent changes nothing.
-    pub async fn choose_files(
+    pub(crate) async fn compaction_source(
         &mut self,
         pinned: &dyn TableProvider,
         read: Option<TableRead>,
@@ -81,7 +65,7 @@ impl Plan {
         let chosen = chosen.ok_or_else(|| internal("the table has no files"))?;
         let mut added = AddedColumns::to(chosen.as_ref());
         let [row_id, last_update] = lineage_fields();
-        let lineage = layout.has_row_ids.then(|| Lineage {
+        let lineage = layout.has_row_ids.then(|| RowLineage {
             stored_row_id: added.add(stored_column(&row_id, "$row_id")),
             first_row_id: added.add(MetadataColumn::FirstRowId.column()),
             position: added.add(MetadataColumn::Position.column()),

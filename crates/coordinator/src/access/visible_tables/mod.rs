@@ -10,12 +10,12 @@ use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_catalog::{
-    Alias, Catalogs, Fingerprint, Found, Lineage, Plan, Procedure, Request, Selection, TableName, View,
+    Alias, Catalogs, Fingerprint, Found, Lineage, Procedure, Request, Selection, TableName, View, WritePlan,
 };
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_sql::statement::guards::Guards;
-use holdfast_sql::{CatalogEntry, Definer, Policy, Tables, WriteTarget, catalog_to_write, is_own};
+use holdfast_sql::{CatalogEntry, Definer, Policy, Tables, WriteTarget, is_own};
 use parking_lot::Mutex;
 
 use self::other_names::Sighting;
@@ -236,7 +236,7 @@ impl Tables for VisibleTables<'_> {
         self.open_by_their_past(catalog, schema, names).await
     }
 
-    async fn plan_write(&self, name: &TableName, request: Request) -> Result<Plan, QueryError> {
+    async fn plan_write(&self, name: &TableName, request: Request) -> Result<Box<dyn WritePlan>, QueryError> {
         let least = self.service.settings.least_orphan_age_seconds;
         if matches!(request, Request::Execute(Procedure::RemoveOrphanFiles { retention }) if retention.as_secs() < least)
         {
@@ -254,12 +254,12 @@ impl Tables for VisibleTables<'_> {
             }
             _ => {}
         }
-        let plan = catalog_to_write(catalogs, name)?.plan_write(name, request, self.fingerprint).await?;
+        let plan = catalogs.to_write(name)?.plan_write(name, request, self.fingerprint).await?;
         // A name may have passed to another table since its rights were checked.
         for (name, found) in plan.intent.subjects().into_iter().filter(|_| !self.reader.admin) {
             self.add_sighting(&name, self.bindings().of_found(&name, &found).await?, found).await?;
         }
-        Ok(plan)
+        Ok(Box::new(plan))
     }
 
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {

@@ -1,6 +1,6 @@
 //! The statements that change a catalog.
 
-use holdfast_catalog::{Alteration, IfExists, Kind, Property};
+use holdfast_connector::{Alteration, IfExists, Kind, Property};
 
 use super::{Ident, Name, ProcedureArgument, TypeName};
 

@@ -1,6 +1,6 @@
 //! The forms of `ALTER TABLE` that change a definition, and `COMMENT ON`.
 
-use holdfast_catalog::{Alteration, ColumnChange, ColumnPosition, Kind as RelationKind};
+use holdfast_connector::{Alteration, ColumnChange, ColumnPosition, Kind as RelationKind};
 
 use super::Parser;
 use crate::statement::write::check_unique;

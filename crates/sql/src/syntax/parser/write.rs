@@ -1,6 +1,6 @@
 //! `CREATE`, `INSERT`, `TRUNCATE`, `DROP` and `ALTER`.
 
-use holdfast_catalog::{IfExists, Kind as RelationKind, Property};
+use holdfast_connector::{IfExists, Kind as RelationKind, Property};
 
 use super::Parser;
 use crate::syntax::ast::*;
