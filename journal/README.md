@@ -221,6 +221,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Keeping an old disk of etcd from voting](old-disks.md)
 - [Knowing a write that was made and undone since a backup](tickets-of-writes.md)
 - [Telling a restart from a restore, for one write](witness-and-tickets.md)
+- [A floor for upgrades, and one table of the guards against restores](floor-for-upgrades.md)
 - [Acting on a closed port](vetoes.md)
 - [Suspicions about the ledger and restores](leads-of-the-ledger.md)
 - [Tying access rules to tables and columns](bindings-of-rules.md)

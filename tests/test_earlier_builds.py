@@ -16,21 +16,22 @@ from harness.earlier_builds import (
     FOLDER,
     changed_tables,
     exclusive_folder,
-    has_swept_for_archive,
     json_pages,
     json_rows,
-    let_hours_pass,
     start,
     unpack,
 )
 from harness.services.etcd import Etcd
 from harness.services.iceberg_rest import IcebergRest
 from harness.services.s3 import S3
+from tests.faults.test_mistakes import refused
 
 # All cases need the same folder, so more processes would only wait for its lock.
 pytestmark = pytest.mark.xdist_group("earlier-builds")
 
 RELEASES = ["6e38e5b", "30fea0d4", "8a86cb85", "e79e07d1"]
+# Their ledgers have no archive, and their coordinators must be gone.
+BELOW_THE_FLOOR = RELEASES[:2]
 SETTINGS = {"retention_seconds": 50 * 365 * 86_400, "version_wait_seconds": 1, "sweep_seconds": 1}
 
 
@@ -97,9 +98,12 @@ def test_what_an_earlier_build_has_stored_opens_whole(release, ledger, tmp_path)
         stack.callback(shutil.copytree, FOLDER, tmp_path / "dir")  # Keeps the nodes' logs.
         etcd = stack.enter_context(Etcd(tmp_path, members=1)) if ledger == "etcd" else None
         answers = unpack(ARCHIVES / f"{release}-{ledger}.tar.xz", etcd)
-        if etcd and "/upgrade/cluster/identity" in etcd.list_keys():
-            # Its keys were put into another etcd, which is a move.
-            Cluster(FOLDER, None, ledger=f"{etcd.url}/upgrade").adopt(move=True)
+        stopped = Cluster(FOLDER, None, ledger=etcd and f"{etcd.url}/upgrade")
+        if release in BELOW_THE_FLOOR:
+            refused(stopped, "0.2 or earlier.*`holdfast adopt --ledger .* --move`")
+        # Keys that were put into another etcd have moved.
+        if release in BELOW_THE_FLOOR or etcd:
+            stopped.adopt(move=True)
 
         with start(paths.BINARY, etcd, coordinators=2, **SETTINGS) as up:
             client = up.client()
@@ -111,11 +115,6 @@ def test_what_an_earlier_build_has_stored_opens_whole(release, ledger, tmp_path)
                 assert json_rows(client, f"INSERT INTO {table} SELECT * FROM {table}") == [[rows.total()]]
             (stray := FOLDER / "store/pages/read-0/s9-t9-e1-a9").write_text("a page that no log names")
             wait_until(lambda: not stray.exists(), "the collector to sweep the old pages")
-            wait_until(lambda: has_swept_for_archive(etcd), "the collector to look for earlier coordinators")
-
-        # The archive waits an hour for the silent coordinators of a release that had none.
-        let_hours_pass(etcd, 2)
-        with start(paths.BINARY, etcd, coordinators=2, **SETTINGS):
             wait_until(lambda: not retired_keys(etcd), "every ended query to move to the archive")
 
         # The last start reads whatever the others have migrated, and misses whatever they have wrongly collected.

@@ -4,7 +4,6 @@ An archive holds the `--dir` of a killed `holdfast up`, and in `answers.json` wh
 ledger was in etcd, its keys are in `etcd.json`. `python -m harness.earlier_builds` makes the archives of one build.
 """
 
-import base64
 import contextlib
 import fcntl
 import json
@@ -26,7 +25,6 @@ ARCHIVES = paths.ROOT / "tests/earlier_builds"
 # Iceberg's metadata holds absolute paths, so an archive must be unpacked where it was made.
 FOLDER = Path("/tmp/holdfast-upgrade")
 ANSWERS, ETCD_KEYS = FOLDER / "answers.json", FOLDER / "etcd.json"
-LAST_SWEEP = "cluster/swept.archive"
 # A later build dials the nodes that an archive's ledger names. No other test listens on this loopback address.
 HOST = "127.0.85.1"
 
@@ -91,25 +89,6 @@ def unpack(archive: Path, etcd: Etcd | None) -> dict[str, Any]:
             _call(etcd, "put", pair)
     answers: dict[str, Any] = json.loads(ANSWERS.read_text())
     return answers
-
-
-def has_swept_for_archive(etcd: Etcd | None) -> bool:
-    return f"/upgrade/{LAST_SWEEP}" in etcd.list_keys() if etcd else (FOLDER / "ledger" / LAST_SWEEP).exists()
-
-
-def let_hours_pass(etcd: Etcd | None, hours: int) -> None:
-    """Moves the ledger's clock on, as if a collector had kept watch all that time. No coordinator may be running."""
-    seconds = hours * 3600
-    if etcd:
-        for name, more in (("cluster/time", seconds), (LAST_SWEEP, seconds * 10**6)):
-            key = base64.b64encode(f"/upgrade/{name}".encode()).decode()
-            old = int.from_bytes(base64.b64decode(_call(etcd, "range", {"key": key})["kvs"][0]["value"]))
-            _call(etcd, "put", {"key": key, "value": base64.b64encode((old + more).to_bytes(8)).decode()})
-        return
-    clock, sweep = FOLDER / "ledger/cluster/time", FOLDER / "ledger" / LAST_SWEEP
-    # In a folder, the clock's reading is the size of its file.
-    clock.write_bytes(clock.read_bytes() + bytes(seconds))
-    sweep.write_bytes((int.from_bytes(sweep.read_bytes()) + seconds * 10**6).to_bytes(8))
 
 
 def _anonymous(member: tarfile.TarInfo) -> tarfile.TarInfo:

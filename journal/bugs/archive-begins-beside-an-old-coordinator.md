@@ -12,4 +12,4 @@ The wait for a peer's submissions, and the proof that no peer may accept a read,
 
 **Cost.** Nearly every upgrade from 0.2 waits an hour for its archive, and no query expires meanwhile.
 
-**Test.** `tests/faults/test_earlier_coordinators.py::test_the_archive_waits_for_one_that_may_be_alive`; `a_closed_port_is_no_exit_while_the_heartbeat_moves` in `crates/coordinator/src/membership.rs`
+**Test.** [No coordinator of 0.2 runs beside a later one any more](../floor-for-upgrades.md): `tests/test_earlier_builds.py::test_what_an_earlier_build_has_stored_opens_whole`; `a_closed_port_is_no_exit_while_the_heartbeat_moves` in `crates/coordinator/src/membership.rs`

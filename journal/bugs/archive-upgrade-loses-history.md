@@ -9,4 +9,4 @@ Kind: loss. State: fixed.
 
 **Fix.** They wait in a queue that 0.2 does not see, which the archive's duty empties.
 
-**Test.** `tests/faults/test_earlier_coordinators.py::test_a_statement_gets_its_row_though_an_earlier_release_has_the_duty_to_audit`
+**Test.** [No coordinator of 0.2 runs beside a later one any more](../floor-for-upgrades.md): `tests/test_earlier_builds.py::test_what_an_earlier_build_has_stored_opens_whole`

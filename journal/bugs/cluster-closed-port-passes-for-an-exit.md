@@ -10,4 +10,4 @@ On loopback, 30 s were enough to shut out a coordinator of 0.2.
 
 **Fix.** Whoever relies on the exit first [vetoes that node's submissions](../vetoes.md) in the ledger. The archive no longer looks at ports.
 
-**Test.** `tests/faults/test_vetoes.py`, and `tests/faults/test_earlier_coordinators.py::test_the_archive_waits_for_one_that_may_be_alive`
+**Test.** `tests/faults/test_vetoes.py`

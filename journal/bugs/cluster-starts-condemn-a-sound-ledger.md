@@ -9,4 +9,4 @@ Kind: loss. State: fixed.
 
 **Fix.** The loser tries the next generation without that read. [Only proof condemns a ledger](../proof-of-a-rewind.md), and `holdfast adopt --move` lifts a verdict that has none.
 
-**Test.** `a_start_whose_generation_is_taken_and_pruned_tries_the_next_and_condemns_nothing` in `crates/ledger/src/generation.rs`; `tests/faults/test_condemnation.py::test_a_ledger_that_an_earlier_build_condemned_comes_back_with_all_that_it_had`
+**Test.** `a_start_whose_generation_is_taken_and_pruned_tries_the_next_and_condemns_nothing` in `crates/ledger/src/guards/generation.rs`; `tests/faults/test_condemnation.py::test_a_ledger_that_an_earlier_build_condemned_comes_back_with_all_that_it_had`

@@ -101,41 +101,6 @@ def test_no_id_is_taken_for_fresh_while_a_part_of_the_archive_is_lost(new_cluste
     assert client.request("PUT", "/v1/queries/new", {"sql": "SELECT 1"}).status == 201
 
 
-def test_the_archive_waits_for_a_paused_coordinator_of_an_earlier_release_and_then_stops_its_commits(new_cluster, tpch):
-    # A coordinator of another cluster plays the part. Its heartbeat loses the last field, `knows_archive`.
-    other = new_cluster(tpch).start(1, 0)
-    paused = other.coordinators[0]
-    original = other.folder / "ledger/heartbeat" / paused.id
-    wait_until(original.exists, "its heartbeat")
-    paused.freeze()
-    cluster = new_cluster(tpch, coordinator={"sweep_seconds": 1})
-    ledger, earlier_sequence = cluster.folder / "ledger", cluster.folder / "store/cluster/sequence"
-    heartbeat = ledger / "heartbeat" / paused.id
-    for file, contents in (heartbeat, original.read_bytes().removesuffix(b"\xa0\x06\x01")), (earlier_sequence, b"0"):
-        file.parent.mkdir(parents=True)
-        file.write_bytes(contents)
-
-    first = cluster.add_coordinator()
-    wait_until((ledger / "silent" / paused.id).exists, "the silence to be noted")
-    first.kill()
-    # Any peer does this after a minute.
-    heartbeat.unlink()
-    cluster.add_coordinator()
-    last_round = ledger / "cluster/swept.archive"
-    for _ in range(2):
-        before = last_round.exists() and last_round.stat().st_mtime_ns
-        wait_until(lambda at=before: last_round.exists() and last_round.stat().st_mtime_ns != at, "another round")
-    assert not (ledger / "cluster/purged").exists()
-
-    cluster.coordinators[0].kill()
-    set_ledgers_clock(cluster, minutes=120)
-    cluster.add_coordinator()
-    wait_until_archived(cluster)
-    assert int(earlier_sequence.read_text()) == 2**64 - 1
-    assert (ledger / "cluster/purged").exists()
-    assert Client([cluster.add_coordinator().url]).request("PUT", "/v1/queries/new", {"sql": "SELECT 1"}).status == 201
-
-
 def test_an_id_stays_used_and_listed_though_its_archived_result_is_lost(new_cluster, tpch):
     cluster = new_cluster(tpch, coordinator={"sweep_seconds": 1}).start(1, 0)
     cluster.client().cancel(cluster.client().submit("SELECT 1", id="lost")["id"])

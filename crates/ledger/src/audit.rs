@@ -1,7 +1,7 @@
 //! What the audit log does not have yet.
 //!
-//! Most queries get their line as they are archived. One that is retired without its log, or before the archive has
-//! begun, joins a queue in the same step. It stays there until somebody says that its line is in the store.
+//! Most queries get their line as they are archived. One that is retired without its log joins a queue in the same step.
+//! It stays there until somebody says that its line is in the store.
 //!
 //! A statement that is refused has no log. Its line waits here only if the store has not taken it.
 
@@ -14,6 +14,7 @@ use crate::{Digest, Ledger, LedgerError, abridge_to, format, keys};
 
 /// While the store takes no writes, the queue has this much for each query that ends.
 const KEPT_SQL_BYTES: usize = 2 << 10;
+/// The previous release put the queries of a ledger's first seconds in the second.
 const QUEUES: [&str; 2] = [keys::AUDIT, keys::UNAUDITED];
 const MOST_REFUSALS: u64 = 8192;
 
@@ -60,9 +61,8 @@ impl Unaudited {
         self.digest.sql.len() > KEPT_SQL_BYTES || self.tables.last().is_some_and(|last| last == AND_MORE)
     }
 
-    /// Before the archive has begun, it is kept from earlier releases, which would give it no row in the history.
-    pub(crate) fn put(&self, has_archive: bool) -> Write {
-        Write::Put(self.key(if has_archive { keys::AUDIT } else { keys::UNAUDITED }), format::encode(self))
+    pub(crate) fn put(&self) -> Write {
+        Write::Put(self.key(keys::AUDIT), format::encode(self))
     }
 
     fn key(&self, queue: &str) -> String {

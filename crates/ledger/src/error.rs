@@ -36,6 +36,12 @@ pub enum LedgerError {
          its queries, and give this one a ledger and a store of its own (a new prefix or folder will do)"
     )]
     OldFormat,
+    #[error(
+        "this ledger has been used by Holdfast 0.2 or earlier, whose coordinators must not run beside this release. Stop \
+         all nodes, kill any that is paused or cut off, and say that they are gone with `{command} --move`. That keeps \
+         every query and table"
+    )]
+    NotMigrated { command: String },
     #[error("the ledger and the store have not been checked against each other yet: {0}")]
     Unpaired(String),
     #[error(
@@ -94,6 +100,7 @@ impl LedgerError {
         matches!(
             self,
             OldFormat
+                | NotMigrated { .. }
                 | OtherLedger
                 | OtherStore(_)
                 | StoreIsLedger

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::{Heartbeat, NodeId};
-use prost::Message;
 
 use crate::clock::ORIGIN;
 use crate::kv::{Pair, Read, Write};
@@ -18,21 +17,9 @@ pub struct Census {
     pub heartbeats: Vec<(NodeId, Option<Heartbeat>)>,
 }
 
-/// Further fields of a heartbeat's message, which say what formats of the ledger its writer can read.
-#[derive(Message)]
-struct Abilities {
-    #[prost(bool, tag = "100")]
-    knows_archive: bool,
-}
-
-pub(crate) fn knows_archive(heartbeat: &[u8]) -> bool {
-    heartbeat.get(1..).and_then(|message| Abilities::decode(message).ok()).is_some_and(|it| it.knows_archive)
-}
-
 impl Ledger {
     pub async fn write_heartbeat(&self, heartbeat: &Heartbeat) -> Result<(), LedgerError> {
-        let value = [format::encode(heartbeat).into(), Abilities { knows_archive: true }.encode_to_vec()].concat();
-        self.kv.write(vec![Write::Hint(keys::heartbeat(heartbeat.id), value.into())]).await
+        self.kv.write(vec![Write::Hint(keys::heartbeat(heartbeat.id), format::encode(heartbeat))]).await
     }
 
     /// Takes one round trip, and keeps the clock in step with the peers'.

@@ -24,7 +24,6 @@ pub const ENDED: &str = "ended/";
 pub const ACK: &str = "ack/";
 pub const MANIFEST: &str = "manifest/";
 pub const HEARTBEAT: &str = "heartbeat/";
-pub const SILENT: &str = "silent/";
 pub const VETO: &str = "veto/";
 pub const ID: &str = "cluster/id";
 pub const PAIRING: &str = "cluster/pairing";
@@ -37,7 +36,6 @@ pub const TIME: &str = "cluster/time";
 pub const PURGED: &str = "cluster/purged";
 pub const EXPIRED: &str = "cluster/expired";
 pub const CONDEMNED: &str = "cluster/condemned";
-pub const REWOUND: &str = "cluster/rewound";
 pub const PROVEN: &str = "cluster/proven";
 
 pub fn announced(query: &QueryId) -> String {

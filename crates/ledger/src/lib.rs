@@ -14,8 +14,8 @@
 //! | `ack/<query>` | The acknowledged page. | until archived |
 //! | `history/<age>.<query>` | A digest for listings, newest first. | until archived |
 //! | `user-history/<user>.<age>.<query>` | The same digest, so that listing one user's queries reads no others. | until archived |
-//! | `audit/<time>.<query>` | What the audit log is to say of a query that was retired without its log, or by an earlier release. | until that is in the store |
-//! | `unaudited/<time>.<query>` | The same, of a query that was retired before the archive began. Earlier releases do not see it. | until that is in the store |
+//! | `audit/<time>.<query>` | What the audit log is to say of a query that was retired without its log. | until that is in the store |
+//! | `unaudited/<time>.<query>` | The same, as the previous release wrote it in a ledger's first seconds. | until that is in the store |
 //! | `refused/<day>.<random>` | The audit log's line for a final refusal, if the store has not taken it in time. | until that is in the store |
 //! | `verdict/<query>.<token>` | How a retired write ended, and which attempts it prepared. | until its files are collected |
 //! | `manifest/<version>` | The runs of the archive, which has the retired queries that have left the ledger. | until `cluster/purged` is higher |
@@ -23,10 +23,10 @@
 //! | `cluster/expired` | The time by which a query must have ended to have expired. | for ever |
 //! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
 //! | `veto/<node>.<period>` | Nothing. That coordinator may accept no query which it began to plan in this period. | as long as its heartbeat |
-//! | `silent/<node>` | The last heartbeat of a coordinator of an earlier release that may yet wake. | until the archive begins |
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
 //! | `cluster/sequence`, `cluster/time` | What shows that the ledger has not gone back in time. | for ever |
-//! | `cluster/condemned`, `cluster/rewound`, `cluster/proven` | The finding that it has. | until `holdfast adopt` lifts it |
+//! | `cluster/condemned`, `cluster/proven` | The finding that it has. | until `holdfast adopt` lifts it |
+//! | `cluster/rewound` | What makes a coordinator of 0.2 exit. See `migration`. | for ever |
 //! | `cluster/witnessed` | A sequence number that the store has taken, and that an older copy of it lacks. | until `holdfast adopt` accepts such a copy |
 //! | `cluster/generation.<number>` | The id of an object that the store has taken, and that an older copy of it lacks. | until a few more coordinators have started |
 //! | `cluster/identity` | The cluster's id, where its ledger and store are, and the writes that are its original's. | until `holdfast adopt` replaces it |
@@ -36,7 +36,8 @@
 //! | `bound-folder/<folder>`, `cluster/bound-folders` | Which restricted table of a server was last seen in this folder; and a value that changes with any of those. | as long as its binding |
 //! | `cluster/swept.<duty>` | When the collector last did that. | for ever |
 //!
-//! `format` declares the values, in an encoding that every later version can read and add to.
+//! `format` declares the values, in an encoding that every later version can read and add to. `guards` has what
+//! notices a restore or a copy.
 //!
 //! The crate decides nothing: it does not know who should own a query, or when one should expire.
 
@@ -45,31 +46,24 @@ mod archive;
 mod audit;
 mod bindings;
 mod clock;
-mod condemnation;
 mod error;
 mod expiry;
 mod fence;
 mod format;
-mod gate;
-mod generation;
+mod guards;
 mod heartbeats;
-mod identity;
 mod keys;
 pub mod kv;
 mod locks;
 mod log;
+mod migration;
 mod outline;
 mod overflow;
-mod pairing;
 mod retire;
-mod sequence;
 mod stored;
 mod sweeps;
-mod timeline;
 mod verdicts;
 mod vetoes;
-mod warehouses;
-mod witness;
 
 use std::sync::Arc;
 
@@ -79,17 +73,14 @@ pub use audit::{KeptRefusal, Unaudited};
 pub use clock::{Clock, Steady};
 pub use error::LedgerError;
 pub use format::{decode_ended_log, encode_ended_log};
+pub use guards::{Adopted, Adoption, Witness, forget_warehouse, has_seen_warehouse, pairing_file};
 pub use heartbeats::Census;
-pub use identity::{Adopted, Adoption};
 pub use log::{Appended, Found, INLINE_RECORD_BYTES, LiveQuery, Reading, Share};
 use object_store::ObjectStore;
 pub use outline::{abridge, abridge_to};
-pub use pairing::pairing_file;
 pub use retire::{Digest, Footprint, History, shrink};
 pub use stored::{RECORDS, names_a_record};
 pub use sweeps::Sweeps;
-pub use warehouses::{forget_warehouse, has_seen_warehouse};
-pub use witness::Witness;
 
 /// A handle on the ledger. Clones share their connections.
 #[derive(Clone)]
@@ -97,12 +88,12 @@ pub struct Ledger {
     url: Arc<str>,
     /// The gate, as a back end.
     kv: Arc<dyn kv::Kv>,
-    gate: Arc<gate::Gate>,
+    gate: Arc<guards::Gate>,
     /// Holds the values that are too large for the ledger.
     store: Arc<dyn ObjectStore>,
     archive: Arc<archive::Archive>,
     clock: Clock,
-    sequence: Arc<sequence::SequenceWriter>,
+    sequence: Arc<guards::SequenceWriter>,
     unpacking: Arc<stored::Unpacking>,
 }
 
@@ -113,7 +104,7 @@ impl Ledger {
     }
 
     fn on(back_end: Arc<dyn kv::Kv>, url: &str, store: Arc<dyn ObjectStore>) -> Self {
-        let gate = Arc::new(gate::Gate::new(back_end));
+        let gate = Arc::new(guards::Gate::new(back_end));
         Self {
             url: url.into(),
             kv: gate.clone(),

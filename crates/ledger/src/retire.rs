@@ -143,7 +143,6 @@ impl Ledger {
         if log.ending.is_none() {
             return Ok(());
         }
-        let footprint = if self.has_archive() { footprint } else { Footprint::Small };
         let mut remains = pin!(self.pack_remains(log, profile, footprint));
         let prompt = timeout(OWNERS_TURN, &mut remains).await.ok();
         // The store may fail this node alone. A query that has no hint of an owner is every coordinator's to retire.
@@ -200,7 +199,7 @@ impl Ledger {
         footprint: Footprint,
     ) -> Result<Option<Create>, LedgerError> {
         let (packed, profile) = (pack_inline(&shrink(log)).await?, pack_inline(profile).await?);
-        if !self.has_archive() || packed.len() > footprint.log_bytes() || profile.len() > footprint.profile_bytes() {
+        if packed.len() > footprint.log_bytes() || profile.len() > footprint.profile_bytes() {
             return Ok(None);
         }
         let remains = Remains::Retired { log: Stored::Inline(packed), profile: Some(Stored::Inline(profile)) };
@@ -234,8 +233,8 @@ impl Ledger {
         then.extend(listings(log));
         then.extend(crate::locks::unknown_commits::put(log));
         // Otherwise the query gets its audit line from its log, when it is archived.
-        if !self.has_archive() || matches!(remains, Remains::Tombstone { .. }) {
-            then.push(Unaudited::of(log).put(self.has_archive()));
+        if matches!(remains, Remains::Tombstone { .. }) {
+            then.push(Unaudited::of(log).put());
         }
         let deletions = removal_of_log(query, log.acceptance.change.as_ref().map(|it| it.token.as_str()));
         then.extend(deletions.clone());

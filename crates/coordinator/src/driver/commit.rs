@@ -186,9 +186,8 @@ impl Fence for Turn<'_> {
         !self.progress.is_last_to_try || self.effects.ledger.is_refused_by_store().await
     }
 
-    /// The archive begins when the releases that know of no groups have been shut out.
     fn allows_groups(&self) -> bool {
-        self.effects.ledger.has_archive()
+        true
     }
 
     async fn can_peer_write(&self, catalog: &str) -> bool {

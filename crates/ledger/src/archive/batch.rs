@@ -106,9 +106,6 @@ impl Ledger {
         F: Future<Output = Result<(), LedgerError>>,
     {
         let view = self.latest_view().await?;
-        if !self.has_archive() {
-            return Ok(());
-        }
         let newest_us = view.runs.iter().filter_map(|run| objects::time_of(&run.info.name)).max().unwrap_or(0);
         let mut is_due = self.clock.now_us().abs_diff(newest_us) >= patience.as_micros() as u64;
         let mut from = Some(keys::ENDED.to_owned());
@@ -289,7 +286,7 @@ impl Ledger {
 fn purge_of((query, entry): &(QueryId, Entry)) -> Vec<Write> {
     let mut doomed = match entry.remains {
         Some(_) => keys::digests(query, &entry.user, entry.ended_at_us).into(),
-        None => vec![super::upgrade::tombstone_counter(query, &entry.user)],
+        None => Vec::new(),
     };
     doomed.push(keys::ended(query));
     let acknowledgement = entry.acknowledged.map(|page| Write::DeleteMark(keys::ack(query), page));

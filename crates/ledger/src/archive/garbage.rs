@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::QueryId;
 use object_store::path::Path;
 
-use super::manifest::{FIRST_VERSION, Manifest};
+use super::manifest::Manifest;
 use super::{Summary, objects};
 use crate::stored::unpack_inline;
 use crate::{Ledger, LedgerError};
@@ -53,11 +53,7 @@ impl Ledger {
         self.delete_objects(summaries.iter().map(|name| objects::summaries(name)).collect()).await?;
 
         let now_us = self.clock.earliest_us();
-        let checkpoint = |mut manifest: Manifest, version| {
-            // The first manifest says that earlier releases are wholly shut out, so only `begin_archive` writes it.
-            if version == FIRST_VERSION + 1 {
-                return None;
-            }
+        let checkpoint = |mut manifest: Manifest, _| {
             let forgotten_by_us = manifest.forgotten_by_us.max(cutoff_us);
             manifest.runs.retain(|run| run.last_ended_at_us > forgotten_by_us);
             (now_us - manifest.checkpoint_us >= grace.as_micros() as i64).then(|| Manifest {

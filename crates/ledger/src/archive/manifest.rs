@@ -12,7 +12,7 @@ use crate::log::mark_in;
 use crate::{Ledger, LedgerError, keys};
 
 /// The version of an archive that has just begun. It is empty, and has no key.
-pub const FIRST_VERSION: u64 = 1;
+const FIRST_VERSION: u64 = 1;
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Manifest {
@@ -54,7 +54,7 @@ impl Manifest {
     }
 }
 
-/// One version of the manifest, with its runs. Version 0 is that of a ledger whose archive has not begun.
+/// One version of the manifest, with its runs. Version 0 is that of a node which has read none yet.
 #[derive(Default)]
 pub struct View {
     pub version: u64,
@@ -78,6 +78,21 @@ fn key(version: u64) -> String {
 }
 
 impl Ledger {
+    /// Gives a ledger that has no manifest its first, and makes `also` with that. It may be repeated or raced, and needs
+    /// no open gate.
+    pub(crate) async fn begin_archive(&self, also: Write) -> Result<(), LedgerError> {
+        let (back_end, key) = (&self.gate.back_end, key(FIRST_VERSION + 1));
+        let [found, purged] = back_end.read_each([Read::Has(key.clone()), Read::Mark(keys::PURGED.into())]).await?;
+        if !found.is_empty() || mark_in(purged)? > Some(FIRST_VERSION) {
+            return Ok(());
+        }
+        back_end.write(vec![Write::Raise(keys::PURGED.into(), FIRST_VERSION), also]).await?;
+        // The previous release archives nothing until it finds a manifest.
+        let condition = Some(Condition::MarkAtMost(keys::PURGED.into(), FIRST_VERSION));
+        let value = objects::pack(&Manifest::default()).into();
+        back_end.create(Create { key, value, condition, ..Create::default() }).await.map(drop)
+    }
+
     /// Takes up the latest manifest once its filters have been fetched. Call about twice a second: a query that finds
     /// this node's manifest out of date has to wait for the store.
     pub async fn follow_archive(&self) -> Result<(), LedgerError> {
@@ -149,7 +164,7 @@ impl Ledger {
         loop {
             let view = self.read_view().await?;
             let next = view.version + 1;
-            let Some(manifest) = change(view.manifest.clone(), next).filter(|_| view.version > 0) else {
+            let Some(manifest) = change(view.manifest.clone(), next) else {
                 return Ok(None);
             };
             // The condition stops a zombie, for which the key is free because it has been used and deleted.

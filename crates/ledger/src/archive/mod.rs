@@ -27,7 +27,6 @@ mod run;
 mod run_writer;
 #[cfg(test)]
 mod simulation;
-mod upgrade;
 
 use std::cmp::Reverse;
 use std::sync::Arc;

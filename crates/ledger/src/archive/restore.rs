@@ -70,8 +70,9 @@ impl Ledger {
             }
         }
         runs.extend(self.index_again(&unindexed).await?);
-        if !runs.is_empty() && !self.has_archive() {
-            self.begin_archive().await?;
+        if view.version == 0 {
+            // The ledger is older than its archive.
+            self.migrate().await?;
         }
         self.publish(|manifest, _| Some(Manifest { runs: runs.clone(), ..manifest })).await?;
         self.latest_view().await.map(|_| lost)

@@ -299,7 +299,7 @@ async fn run(seed: u64, sabotage: Option<Sabotage>) -> BTreeSet<&'static str> {
     };
     let (nodes, (told, audited, broken)) = (Vec::from_iter((0..NODES).map(node)), Default::default());
     let world = World { model: model.clone(), told, audited, broken };
-    while nodes[0].begin_archive().await.is_err() {}
+    while nodes[0].migrate().await.is_err() {}
     join_all((0..3 * NODES).map(|actor| world.act(&nodes[(actor % NODES) as usize], actor))).await;
     world.settle(&node(NODES)).await.unwrap();
     world.broken.take()

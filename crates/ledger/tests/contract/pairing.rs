@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::join_all;
-use holdfast_ledger::kv::{self, Write};
+use holdfast_ledger::kv::{self, Read, Write};
 use holdfast_ledger::{Adoption, Ledger, LedgerError};
 use holdfast_store::SequenceNumbers;
 use object_store::ObjectStoreExt;
@@ -218,7 +218,8 @@ async fn a_running_cluster_overtakes_the_numbers_of_others_and_gives_way_only_to
 }
 
 #[tokio::test]
-async fn the_ledger_of_an_earlier_release_is_bound_only_to_its_current_store_and_keeps_its_id() {
+async fn the_ledger_of_an_earlier_release_is_migrated_on_request_and_bound_only_to_its_current_store_and_keeps_its_id()
+{
     on_each_back_end(async |url| {
         // The marker ends with a digest of the store's first address, s3://bucket/here.
         let (marker, old) = ("0123-2cdf3645", Arc::new(InMemory::new()));
@@ -233,9 +234,62 @@ async fn the_ledger_of_an_earlier_release_is_bound_only_to_its_current_store_and
         let ahead = Arc::new(current.fork());
         ahead.put(&"cluster/sequence".into(), "8".into()).await.unwrap();
 
-        assert!(matches!(pair(url, &old, "old").await, Err(LedgerError::OldStore)));
-        assert!(matches!(pair(url, &ahead, "ahead").await, Err(LedgerError::BehindStore)));
-        assert_eq!(pair(url, &current, "here").await.unwrap(), marker);
+        assert!(matches!(adopt(url, &old, "old", Adoption::Move).await, Err(LedgerError::OldStore)));
+        assert!(matches!(adopt(url, &ahead, "ahead", Adoption::Move).await, Err(LedgerError::BehindStore)));
+        for store in [&old, &ahead, &current] {
+            assert!(matches!(pair(url, store, "here").await, Err(LedgerError::NotMigrated { .. })));
+        }
+        for _ in 0..2 {
+            adopt(url, &current, "here", Adoption::Move).await.unwrap();
+            assert_eq!(pair(url, &current, "here").await.unwrap(), marker);
+        }
+    })
+    .await;
+}
+
+/// Takes the archive from a ledger that has run no query, as the previous release has it before its first sweep.
+async fn remove_archive(url: &str) {
+    let marks = ["cluster/purged", "cluster/rewound"].map(|key| Write::Delete(key.into()));
+    let manifests = Write::DeletePrefix("manifest/".into());
+    kv::open(url).unwrap().write(marks.into_iter().chain([manifests]).collect()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_ledger_without_an_archive_needs_the_operator_only_if_it_has_a_trace_of_an_earlier_release() {
+    on_each_back_end(async |url| {
+        let (store, kv) = (Arc::new(InMemory::new()), kv::open(url).unwrap());
+        let id = pair(url, &store, "").await.unwrap();
+        let put = |key: &str| Write::Put(key.into(), "yes".into());
+        kv.write(vec![put("heartbeat/c-1")]).await.unwrap();
+        remove_archive(url).await;
+        assert_eq!(pair(url, &store, "").await.unwrap(), id);
+        assert_eq!(kv.count("manifest/".into()).await.unwrap(), 1);
+
+        let is_refused_until_adopted = async || {
+            for _ in 0..2 {
+                assert!(matches!(pair(url, &store, "").await, Err(LedgerError::NotMigrated { .. })));
+            }
+            adopt(url, &store, "", Adoption::Move).await.unwrap();
+            assert_eq!(pair(url, &store, "").await.unwrap(), id);
+        };
+        for trace in [put("cluster/rewound"), Write::Delete("cluster/identity".into())] {
+            remove_archive(url).await;
+            kv.write(vec![trace]).await.unwrap();
+            is_refused_until_adopted().await;
+        }
+
+        remove_archive(url).await;
+        store.put(&"cluster/sequence".into(), "1".into()).await.unwrap();
+        let obsolete = ["graves/", "user-graves/", "silent/"];
+        kv.write(obsolete.map(|table| put(&format!("{table}q"))).into()).await.unwrap();
+        is_refused_until_adopted().await;
+        for table in obsolete {
+            assert_eq!(kv.count(table.into()).await.unwrap(), 0);
+        }
+        // These two stop a coordinator of 0.2 that was overlooked.
+        let [verdict] = kv.read_each([Read::Get("cluster/rewound".into())]).await.unwrap();
+        let number = store.get(&"cluster/sequence".into()).await.unwrap().bytes().await.unwrap();
+        assert_eq!((&verdict[0].value[..], number), (&b"yes"[..], u64::MAX.to_string().into()));
     })
     .await;
 }

@@ -55,7 +55,7 @@ async fn open(url: &str) -> (Ledger, QueryId) {
 async fn open_with(url: &str, store: Arc<InMemory>) -> (Ledger, QueryId) {
     let ledger = Ledger::open(url, store).unwrap();
     ledger.pair(&crate::address("memory")).await.unwrap();
-    ledger.begin_archive().await.unwrap();
+    ledger.follow_archive().await.unwrap();
     (ledger, "q".parse().unwrap())
 }
 
@@ -146,22 +146,6 @@ async fn a_zombie_revives_nothing_once_the_log_is_gone() {
         assert!(
             matches!(ledger.read(&query, Some(whole.log)).await.unwrap(), Found::Expired { user } if user == "ada")
         );
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn a_checkpoint_does_not_begin_the_archive() {
-    on_each_back_end(async |url| {
-        let ledger = Ledger::open(url, Arc::new(InMemory::new())).unwrap();
-        ledger.pair(&crate::address("memory")).await.unwrap();
-        for _ in 0..2 {
-            ledger.forget(ACCEPTED_AT_US, Duration::ZERO).await.unwrap();
-        }
-        assert!(!ledger.has_archive());
-        assert_eq!(holdfast_ledger::kv::open(url).unwrap().count("manifest/".into()).await.unwrap(), 0);
-        ledger.begin_archive().await.unwrap();
-        assert!(ledger.has_archive());
     })
     .await;
 }

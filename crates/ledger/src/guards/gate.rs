@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use async_trait::async_trait;
 
+use super::identity::Identity;
 use crate::LedgerError;
-use crate::identity::Identity;
 use crate::kv::{Create, Created, Kv, Pair, Read, Write};
 
 /// What a node has proved of its ledger and store.

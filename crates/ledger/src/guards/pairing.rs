@@ -13,8 +13,8 @@ use holdfast_store::Address;
 use object_store::{ObjectStoreExt, PutMode};
 use sha2::{Digest, Sha256};
 
+use super::witness::Witness;
 use crate::kv::{Create, Created, Pair, Read};
-use crate::witness::Witness;
 use crate::{Ledger, LedgerError, RECORDS, keys};
 
 /// Where Holdfast 0.1, which gave the ledger no id, kept its queries and heartbeats.
@@ -26,6 +26,7 @@ impl Ledger {
     pub async fn pair(&self, store: &Address) -> Result<Witness, LedgerError> {
         let paired = async {
             let pairing = self.prove_pairing(store).await?;
+            self.require_floor(store).await?;
             let identity = self.prove_identity(&pairing, store).await?;
             Witness::start(self.clone(), pairing, identity).await
         };

@@ -13,10 +13,9 @@ use std::time::{Duration, Instant};
 
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::SequenceNumbers;
-use object_store::ObjectStoreExt;
 use tokio::sync::Mutex;
 
-use crate::generation::{BETWEEN_LOOKS, LOOKS_AT_STORE};
+use super::generation::{BETWEEN_LOOKS, LOOKS_AT_STORE};
 use crate::kv::{Read, Write};
 use crate::log::mark;
 use crate::{Ledger, LedgerError, keys};
@@ -27,10 +26,6 @@ const LONGEST_STEP: u64 = 1024;
 const AWAY_AFTER: Duration = Duration::from_secs(300);
 /// A cluster that runs on this store answers being overtaken within this time.
 const CONTESTED_FOR: Duration = Duration::from_secs(30);
-/// The object in which earlier releases kept the store's copy.
-const EARLIER_COPY: &str = "cluster/sequence";
-/// What that object holds once earlier releases are shut out. No ledger reaches it.
-const SHUT_OUT: u64 = u64::MAX;
 
 /// What one node knows of its own writes of the number.
 #[derive(Default)]
@@ -124,13 +119,18 @@ impl Ledger {
 
     /// Refuses a ledger that was restored without its store.
     pub(crate) async fn check_ledger_is_current(&self) -> Result<(), LedgerError> {
-        let in_store = self.highest_in_store().await?;
+        self.check_ledger_has_number(SequenceNumbers::list(&self.store).await?.highest()).await
+    }
+
+    /// Refuses a ledger that has not reached a number which was read from the store.
+    pub(super) async fn check_ledger_has_number(&self, in_store: u64) -> Result<(), LedgerError> {
         if self.read_mark(keys::SEQUENCE).await? < in_store { Err(LedgerError::BehindStore) } else { Ok(()) }
     }
 
     /// Makes even an old ledger pass for current.
     pub(crate) async fn accept_ledger(&self) -> Result<(), LedgerError> {
-        self.gate.back_end.write(vec![Write::Raise(keys::SEQUENCE.into(), self.highest_in_store().await?)]).await
+        let in_store = SequenceNumbers::list(&self.store).await?.highest();
+        self.gate.back_end.write(vec![Write::Raise(keys::SEQUENCE.into(), in_store)]).await
     }
 
     /// Refuses a copy of the store that was made before the store took this number. One that has lost all its numbers
@@ -143,20 +143,6 @@ impl Ledger {
             tokio::time::sleep(BETWEEN_LOOKS).await;
         }
         Err(LedgerError::OldStore)
-    }
-
-    async fn highest_in_store(&self) -> Result<u64, LedgerError> {
-        let earlier = self.read_text(EARLIER_COPY).await?.and_then(|text| text.parse().ok());
-        let earlier = earlier.filter(|number| *number != SHUT_OUT).unwrap_or(0);
-        Ok(SequenceNumbers::list(&self.store).await?.highest().max(earlier))
-    }
-
-    /// An earlier release reads its copy before each commit, and stops for good if that is ahead of the ledger.
-    pub(crate) async fn stop_commits_of_earlier_releases(&self) -> Result<(), LedgerError> {
-        if self.read_text(EARLIER_COPY).await?.is_some() {
-            self.store.put(&EARLIER_COPY.into(), SHUT_OUT.to_string().into()).await?;
-        }
-        Ok(())
     }
 
     /// The number to go on from, given the ledger's and the store's `copies`, which were read first.

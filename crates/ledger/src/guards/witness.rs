@@ -20,12 +20,13 @@ use prost::Message;
 use tokio::task::{JoinError, JoinHandle};
 use tokio::time::timeout;
 
+use super::condemnation;
+use super::identity::Identity;
 use crate::clock::ORIGIN;
 use crate::heartbeats::{heartbeats_in, latest_time};
-use crate::identity::Identity;
 use crate::kv::{Read, Write};
 use crate::log::mark;
-use crate::{Ledger, LedgerError, condemnation, keys};
+use crate::{Ledger, LedgerError, keys};
 
 /// The most that the clock is set back when every coordinator has stopped.
 const SAVE_TIME_EVERY_SECONDS: u64 = 5;
@@ -149,11 +150,11 @@ impl Witness {
 
     /// Reads all that a round needs in one request. Fails if the ledger has been replaced, condemned, set back or adopted.
     async fn read_marks(&self) -> Result<Marks, LedgerError> {
-        let [condemned, rewound, proven, purged] = condemnation::reads();
+        let [condemned, proven] = condemnation::reads();
         let [sequence, seconds, witnessed] =
             [keys::SEQUENCE, keys::TIME, keys::WITNESSED].map(|it| Read::Mark(it.into()));
         let [identity, pairing] = [keys::IDENTITY, keys::PAIRING].map(|key| Read::Get(key.into()));
-        let reads = [sequence, seconds, witnessed, identity, condemned, rewound, proven, purged, pairing];
+        let reads = [sequence, seconds, witnessed, identity, condemned, proven, pairing];
         let [sequence, seconds, witnessed, mut identity, verdicts @ .., pairing] =
             self.ledger.gate.back_end.read_each(reads).await?;
         if pairing.iter().any(|pair| pair.value != self.pairing) {
