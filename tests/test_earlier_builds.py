@@ -98,7 +98,7 @@ def test_what_an_earlier_build_has_stored_opens_whole(release, ledger, tmp_path)
         stack.callback(shutil.copytree, FOLDER, tmp_path / "dir")  # Keeps the nodes' logs.
         etcd = stack.enter_context(Etcd(tmp_path, members=1)) if ledger == "etcd" else None
         answers = unpack(ARCHIVES / f"{release}-{ledger}.tar.xz", etcd)
-        stopped = Cluster(FOLDER, None, ledger=etcd and f"{etcd.url}/upgrade")
+        stopped = Cluster(FOLDER, FOLDER / "tables", ledger=etcd and f"{etcd.url}/upgrade")
         if release in BELOW_THE_FLOOR:
             refused(stopped, "0.2 or earlier.*`holdfast adopt --ledger .* --move`")
         # Keys that were put into another etcd have moved.
