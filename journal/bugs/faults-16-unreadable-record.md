@@ -6,7 +6,7 @@ Kind: hang. State: fixed.
 **Showed.** The store answered 403 for one object under `records/`, and the owner died. Status and cancel then gave 503 for good, no
 successor failed the query, and its time limit passed unheeded. With 404 it fails with `OUTPUT_LOST`, as promised.
 
-**Cause.** `ledger/stored.rs` `unpack` falls back on the outline only for a missing object or wrong bytes. Neither `coordinator/orphan.rs`
+**Cause.** `ledger/stored.rs` `unpack` falls back on the outline only for a missing object or wrong bytes. Neither `coordinator/recovery/orphan.rs`
 `settle` nor `service/cancel.rs` can go on without the value.
 
 **Fix.** If a record cannot be read, though the store gives its marker, and then fails again, it is *unreadable*. Status and cancel then do

@@ -6,7 +6,7 @@ query with `OUT_OF_MEMORY`, though the owner could have finished it.
 
 **Found by** the fixer of [the texts of live queries](security-18-texts-of-live-queries.md), reading that fix, with which it came.
 
-**Cause.** `coordinator/orphan.rs` took every query that it was offered for one whose owner has gone.
+**Cause.** `coordinator/recovery/orphan.rs` took every query that it was offered for one whose owner has gone.
 
 **Fix.** It fails a query for lack of room only once the owner has gone.
 

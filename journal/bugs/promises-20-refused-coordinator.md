@@ -7,7 +7,7 @@ Kind: promise. State: fixed.
 retryable. Clients with several addresses stop at that peer's first 403 too.
 
 **Cause.** A listing gives `PERMISSION_DENIED` when it is the node that is refused. The peer still writes heartbeats, and
-`coordinator/service/forward.rs` `forward` takes any final error as the answer.
+`coordinator/service/submissions/forward.rs` `forward` takes any final error as the answer.
 
 **Fix.** A coordinator that is about to say `PERMISSION_DENIED` first reads the store's marker, and says 503 if that is refused too. A
 stable one also tries for itself whatever a peer has denied, which covers a peer that is refused only by the tables' bucket.

@@ -21,4 +21,4 @@ Further ones wait. Without `--users`, all who give no name are one user.
 **Test.** `tests/test_bounds.py::test_one_users_bodies_are_read_only_while_there_is_room_for_them`,
 `::test_one_users_unread_pages_hold_only_a_share_of_the_memory`,
 `crates/net/src/connections.rs::a_connection_that_takes_nothing_for_a_minute_is_closed`,
-`crates/coordinator/src/service/page_reader.rs::the_open_objects_are_bounded_by_their_bytes`
+`crates/coordinator/src/service/results/page_reader.rs::the_open_objects_are_bounded_by_their_bytes`

@@ -5,7 +5,7 @@ Kind: crash. State: fixed.
 
 **Showed.** 472 queries with a comment of 4 MB each ended a coordinator on a machine of 2 GiB, and each one that took them over.
 
-**Cause.** An owner keeps each text in memory. `coordinator/service/admission.rs` admits by the number of queries, `ledger_quota.rs` charges
+**Cause.** An owner keeps each text in memory. `coordinator/service/submissions/admission.rs` admits by the number of queries, `ledger_quota.rs` charges
 the compressed record, and a takeover claims every orphan whatever its size.
 
 **Fix.** `coordinator/live_memory.rs` counts the text, plan, stages and tasks of each query that a coordinator owns, against

@@ -6,7 +6,7 @@ was told that it had failed. Then the first `PUT` landed, and the next request f
 
 **Found by** the tester of faults.
 
-**Cause.** `coordinator/trino/held.rs` withdrew a statement by overwriting it, so the late `PUT` undid that.
+**Cause.** `coordinator/held.rs` withdrew a statement by overwriting it, so the late `PUT` undid that.
 
 **Fix.** A withdrawal is an object of its own, `statements/ID/withdrawal`. A conditional `PUT` would not do: some stores ignore the condition, and
 the object is removed after an hour. For a `PUT` that is later still, a statement now has its time by the ledger's clock, and does not start once it is an

@@ -12,9 +12,10 @@ use holdfast_scheduler::peers::{Offered, Peers};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
+use crate::confirmed::Confirmed;
+use crate::context::NodeContext;
 use crate::membership::Member;
-use crate::orphan;
-use crate::service::QueryService;
+use crate::recovery::{self, Recovery};
 
 pub const INTERVAL: Duration = Duration::from_millis(500);
 const SUSPECT_AFTER: Duration = Duration::from_millis(1400);
@@ -28,7 +29,9 @@ const MANY_LIVE: usize = 128;
 const LIGHT_ROUNDS: u32 = 15;
 
 pub struct FailureDetector {
-    service: Arc<QueryService>,
+    node: Arc<NodeContext>,
+    recovery: Arc<Recovery>,
+    confirmed: Arc<Confirmed>,
     clock: Clock,
     peers: Peers,
     started: Instant,
@@ -43,11 +46,13 @@ pub struct FailureDetector {
 }
 
 impl FailureDetector {
-    pub fn new(service: Arc<QueryService>) -> Self {
+    pub fn new(node: Arc<NodeContext>, recovery: Arc<Recovery>, confirmed: Arc<Confirmed>) -> Self {
         Self {
-            peers: Peers::new(service.id, Duration::from_millis(service.settings.takeover_after_ms)),
-            clock: service.ledger.clock().clone(),
-            service,
+            peers: Peers::new(node.id, Duration::from_millis(node.settings.takeover_after_ms)),
+            clock: node.ledger.clock().clone(),
+            node,
+            recovery,
+            confirmed,
             started: Instant::now(),
             light_rounds_left: 0,
             versions: HashMap::new(),
@@ -65,39 +70,39 @@ impl FailureDetector {
             }
             tokio::select! {
                 () = sleep_until(next) => {}
-                () = self.service.detect_now.notified() => {}
+                () = self.recovery.alerted() => {}
             }
         }
     }
 
     async fn round(&mut self) -> Result<(), LedgerError> {
         // In this order, every query that was owned is in the index.
-        let owned = self.service.driver.inspect(|scheduler, _| scheduler.owned().cloned().collect()).await;
+        let owned = self.node.driver.inspect(|scheduler, _| scheduler.owned().cloned().collect()).await;
         let asked = Instant::now();
-        let Census { live, heartbeats } = self.service.ledger.census(self.light_rounds_left > 0).await?;
+        let Census { live, heartbeats } = self.node.ledger.census(self.light_rounds_left > 0).await?;
         self.light_rounds_left = match live.len() >= MANY_LIVE && live.iter().all(|query| query.owner.is_some()) {
             true => self.light_rounds_left.checked_sub(1).unwrap_or(LIGHT_ROUNDS),
             false => 0,
         };
-        self.service.commits.inherited.note(&live);
+        self.node.commits.inherited.note(&live);
         self.judge(heartbeats).await;
-        self.service.confirmed.replace(asked, self.check_ownership(&owned, &live));
-        self.service.quota.release_all_but(&live, asked);
-        let offered = self.service.driver.inspect(|scheduler, _| scheduler.offered()).await;
+        self.confirmed.replace(asked, self.check_ownership(&owned, &live));
+        self.node.quota.release_all_but(&live, asked);
+        let offered = self.node.driver.inspect(|scheduler, _| scheduler.offered()).await;
         self.find_orphans(&owned, live, &offered);
         Ok(())
     }
 
     /// Learns who else is there, and takes nothing over.
     pub async fn meet_peers(&mut self) -> Result<(), LedgerError> {
-        let Census { live, heartbeats } = self.service.ledger.census(false).await?;
-        self.service.commits.inherited.note(&live);
+        let Census { live, heartbeats } = self.node.ledger.census(false).await?;
+        self.node.commits.inherited.note(&live);
         self.judge(heartbeats).await;
         Ok(())
     }
 
     async fn judge(&mut self, found: Vec<(NodeId, Option<Heartbeat>)>) {
-        let ledger = &self.service.ledger;
+        let ledger = &self.node.ledger;
         let (mut heartbeats, mut stale) = (Vec::new(), Vec::new());
         for (node, heartbeat) in found {
             match heartbeat {
@@ -113,16 +118,16 @@ impl FailureDetector {
         // A heartbeat that is late, or that is seen for the first time, may be all that is left of its node.
         let late = self.peers.all().filter(|(heartbeat, still)| {
             let doubtful = !still.is_zero() || !self.members.contains_key(&heartbeat.id);
-            doubtful && alive.contains(&heartbeat.id) && heartbeat.id != self.service.id
+            doubtful && alive.contains(&heartbeat.id) && heartbeat.id != self.node.id
         });
         let probes = late.map(async |(heartbeat, _)| {
-            self.service.membership.has_exited(heartbeat.id, &heartbeat.url).await.then_some(heartbeat.id)
+            self.node.membership.has_exited(heartbeat.id, &heartbeat.url).await.then_some(heartbeat.id)
         });
         for node in join_all(probes).await.into_iter().flatten() {
             self.peers.handle_refused(node);
         }
         self.update_membership();
-        self.service.driver.peers_seen(self.peers.company()).await;
+        self.node.driver.peers_seen(self.peers.company()).await;
     }
 
     fn update_membership(&mut self) {
@@ -148,19 +153,19 @@ impl FailureDetector {
             self.members.insert(id, (member, now));
         }
         if were_up.iter().any(|id| self.members.get(id).is_none_or(|(member, _)| !is_up(member))) {
-            self.service.ledger.witness_soon();
+            self.node.ledger.witness_soon();
         }
-        self.service.membership.replace(self.members.values().map(|(member, _)| member.clone()));
+        self.node.membership.replace(self.members.values().map(|(member, _)| member.clone()));
     }
 
     /// An owner with nothing to append would otherwise never learn that its query was cancelled or taken. Returns
     /// those that are still this node's.
     fn check_ownership(&self, owned: &HashSet<QueryId>, live: &[LiveQuery]) -> HashSet<QueryId> {
-        let mine = live.iter().filter(|query| query.owner == Some(self.service.id) && owned.contains(&query.id));
+        let mine = live.iter().filter(|query| query.owner == Some(self.node.id) && owned.contains(&query.id));
         let confirmed: HashSet<QueryId> = mine.map(|query| query.id.clone()).collect();
         for query in owned.difference(&confirmed) {
-            self.examine(query.clone(), async |service, query| {
-                service.log_changed(&query).await;
+            self.examine(query.clone(), async |node, query| {
+                node.log_changed(&query).await;
                 None
             });
         }
@@ -168,7 +173,7 @@ impl FailureDetector {
     }
 
     fn find_orphans(&mut self, owned: &HashSet<QueryId>, live: Vec<LiveQuery>, offered: &Offered) {
-        let me = self.service.id;
+        let me = self.node.id;
         let hints: HashMap<QueryId, Option<NodeId>> =
             live.into_iter().filter(|query| !owned.contains(&query.id)).map(|query| (query.id, query.owner)).collect();
         // A query without a hint is everybody's to look at.
@@ -176,8 +181,9 @@ impl FailureDetector {
         for query in self.peers.orphans(self.clock.steady().now.into(), owners, offered) {
             let (hint, versions, started) = (hints[&query], self.versions.clone(), self.started);
             let unseen_for = move |version| versions.get(&version).unwrap_or(&started).elapsed();
-            self.examine(query, async move |service, query| {
-                let settled = orphan::settle(&service, &query, hint, started.elapsed(), unseen_for).await;
+            let recovery = self.recovery.clone();
+            self.examine(query, async move |_, query| {
+                let settled = recovery::settle(&recovery, &query, hint, started.elapsed(), unseen_for).await;
                 settled.inspect_err(|error| tracing::warn!(%query, %error, "could not look at an orphan")).ok()?
             });
         }
@@ -185,20 +191,20 @@ impl FailureDetector {
 
     /// Runs `work` in the background, unless something is being done about the query already. It returns the
     /// log if the query is to be retired.
-    fn examine<F>(&self, query: QueryId, work: impl FnOnce(Arc<QueryService>, QueryId) -> F)
+    fn examine<F>(&self, query: QueryId, work: impl FnOnce(Arc<NodeContext>, QueryId) -> F)
     where
         F: Future<Output = Option<Arc<QueryLog>>> + Send + 'static,
     {
-        let Some(guard) = self.service.locks.try_lock(&query) else { return };
-        let (work, examinations) = (work(self.service.clone(), query), self.examinations.clone());
-        let (service, retirements) = (self.service.clone(), self.retirements.clone());
+        let Some(guard) = self.node.locks.try_lock(&query) else { return };
+        let (work, examinations) = (work(self.node.clone(), query), self.examinations.clone());
+        let (node, retirements) = (self.node.clone(), self.retirements.clone());
         tokio::spawn(async move {
             let turn = examinations.acquire().await;
             let ended = work.await;
             drop(turn);
             if let Some(log) = ended {
                 let _turn = retirements.acquire().await;
-                if let Err(error) = orphan::retire(&service, &log).await {
+                if let Err(error) = recovery::retire(&node, &log).await {
                     tracing::warn!(query = %log.id, %error, "could not retire the query yet");
                 }
             }

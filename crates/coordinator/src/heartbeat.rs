@@ -8,14 +8,14 @@ use holdfast_net::machine;
 use holdfast_protocol::{ENGINE_VERSION, Heartbeat};
 use tokio::time::sleep;
 
+use crate::context::NodeContext;
 use crate::failure_detector::INTERVAL;
 use crate::membership::calls;
-use crate::service::QueryService;
 
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct HeartbeatWriter {
-    service: Arc<QueryService>,
+    node: Arc<NodeContext>,
     heartbeat: Heartbeat,
     high_water: HighWater,
 }
@@ -41,8 +41,8 @@ impl HighWater {
 }
 
 impl HeartbeatWriter {
-    pub fn new(service: Arc<QueryService>, url: &str) -> Self {
-        let (id, stable) = (service.id, service.settings.stable);
+    pub fn new(node: Arc<NodeContext>, url: &str) -> Self {
+        let (id, stable) = (node.id, node.settings.stable);
         let heartbeat = Heartbeat {
             id,
             url: url.into(),
@@ -55,7 +55,7 @@ impl HeartbeatWriter {
             ledger_time_us: 0,
             demand: Default::default(),
         };
-        Self { high_water: HighWater::new(), service, heartbeat }
+        Self { high_water: HighWater::new(), node, heartbeat }
     }
 
     pub async fn write(&mut self) {
@@ -67,7 +67,7 @@ impl HeartbeatWriter {
         // Asking the driver also makes the heartbeat stand still if the driver does.
         let asking = async {
             pause.await;
-            self.service.driver.inspect(|scheduler, _| (scheduler.active_workers(), scheduler.demand())).await
+            self.node.driver.inspect(|scheduler, _| (scheduler.active_workers(), scheduler.demand())).await
         };
         tokio::select! {
             told = asking => (self.heartbeat.workers, self.heartbeat.demand) = told,
@@ -76,23 +76,23 @@ impl HeartbeatWriter {
             }
         }
         self.heartbeat.count += 1;
-        self.heartbeat.draining = self.service.draining.is_cancelled();
+        self.heartbeat.draining = self.node.lifecycle.draining().is_cancelled();
         self.heartbeat.short_of_memory = self.high_water.is_passed();
-        self.heartbeat.ledger_time_us = self.service.ledger.clock().earliest_us();
-        match self.service.ledger.write_heartbeat(&self.heartbeat).await {
-            Ok(_) => self.service.being_planned.silences.note_heartbeat(),
+        self.heartbeat.ledger_time_us = self.node.ledger.clock().earliest_us();
+        match self.node.ledger.write_heartbeat(&self.heartbeat).await {
+            Ok(_) => self.node.being_planned.silences.note_heartbeat(),
             Err(error) => tracing::warn!(%error, "could not write a heartbeat"),
         }
     }
 
     /// Has the peers look at the ledger now, rather than at their next round of failure detection.
     pub async fn alert_peers(&self) {
-        self.service.membership.tell_all(calls::DETECT, &()).await;
+        self.node.membership.tell_all(calls::DETECT, &()).await;
     }
 
     pub async fn run(mut self) {
         self.alert_peers().await;
-        let draining = self.service.draining.clone();
+        let draining = self.node.lifecycle.draining().clone();
         while !self.heartbeat.draining {
             self.write_after(draining.run_until_cancelled(sleep(INTERVAL))).await;
         }

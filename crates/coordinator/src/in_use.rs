@@ -17,10 +17,10 @@ use moka::sync::Cache;
 use parking_lot::Mutex;
 
 use crate::being_planned::BeingPlanned;
+use crate::context::NodeContext;
 use crate::driver::Commits;
 use crate::logs::Logs;
 use crate::membership::{Member, Membership};
-use crate::service::QueryService;
 
 const READS_AT_ONCE: usize = 32;
 /// How long a deletion waits for a coordinator that does not answer.
@@ -102,7 +102,7 @@ impl Queries for LiveQueries<'_> {
 }
 
 impl<'a> LiveQueries<'a> {
-    pub fn of(QueryService { ledger, logs, membership, being_planned, commits, .. }: &'a QueryService) -> Self {
+    pub fn of(NodeContext { ledger, logs, membership, being_planned, commits, .. }: &'a NodeContext) -> Self {
         Self { ledger, logs, membership, being_planned, commits }
     }
 

@@ -11,7 +11,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use holdfast_catalog::{Catalog, Catalogs, Collected, Ended, Intent};
+use holdfast_catalog::{Catalog, Collected, Ended, Intent};
 use holdfast_ledger::Found;
 use holdfast_protocol::{Change, ErrorCode, QueryError, QueryId, QueryLog, QueryState, keys};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
@@ -19,10 +19,10 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use crate::collector::notes::Notes;
 use crate::collector::sweep_each;
 use crate::collector::visits::{Moment, Visits};
+use crate::context::NodeContext;
 use crate::in_use::LiveQueries;
 use crate::outdated_metadata::OutdatedMetadata;
 use crate::schema_room::SchemaRoom;
-use crate::service::QueryService;
 
 /// If it still cannot be told who else needs some files this long after they were due, they stay for good.
 const PURGE_PATIENCE: Duration = Duration::from_hours(24);
@@ -44,6 +44,20 @@ pub struct Leftovers {
     outdated: OutdatedMetadata,
 }
 
+/// Leaves the note of a write that is about to be accepted. Returns the intent to accept instead, if the write has to do without its ticket.
+pub async fn expect(node: &NodeContext, query: &QueryId, change: &Change) -> Result<Option<Intent>, QueryError> {
+    let intent = Intent::decode(&change.intent)?;
+    if intent.changes_anything() {
+        let note = keys::write(query, &change.token).into();
+        node.store.put(&note, encode_note(&intent, &change.intent).into()).await.map_err(unavailable)?;
+    }
+    let Some(catalog) = node.catalogs.get(&intent.catalog) else { return Ok(None) };
+    if change.has_rows {
+        catalog.make_landmark(&intent).await?;
+    }
+    catalog.issue_ticket(intent).await
+}
+
 impl Leftovers {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
         Self {
@@ -55,42 +69,23 @@ impl Leftovers {
         }
     }
 
-    /// Returns the intent to accept instead, if the write has to do without its ticket.
-    pub async fn expect(
-        &self,
-        catalogs: &Catalogs,
-        query: &QueryId,
-        change: &Change,
-    ) -> Result<Option<Intent>, QueryError> {
-        let intent = Intent::decode(&change.intent)?;
-        if intent.changes_anything() {
-            let note = keys::write(query, &change.token).into();
-            self.store.put(&note, encode_note(&intent, &change.intent).into()).await.map_err(unavailable)?;
-        }
-        let Some(catalog) = catalogs.get(&intent.catalog) else { return Ok(None) };
-        if change.has_rows {
-            catalog.make_landmark(&intent).await?;
-        }
-        catalog.issue_ticket(intent).await
-    }
-
     /// A note that is older than `stray_before`, by the store's clock, and that no query owns, will never have one.
     pub async fn sweep(
         &self,
-        service: &QueryService,
+        node: &NodeContext,
         period: Duration,
         unswept: Duration,
         store_time: SystemTime,
         stray_before: SystemTime,
     ) -> Result<(), QueryError> {
         // A note is written before its verdict, so it is listed after it.
-        let verdicts = HashSet::<_>::from_iter(service.ledger.verdicts().await?);
+        let verdicts = HashSet::<_>::from_iter(node.ledger.verdicts().await?);
         // A listing that fails holds up no write that has a verdict.
         let listed = self.notes.refresh(&*self.store).await.map_err(unavailable);
         let notes = self.notes.find(&*self.store, &verdicts).await.map_err(unavailable)?;
         let noted: HashSet<_> = notes.iter().filter_map(write_of).collect();
-        let retention = Duration::from_secs(service.settings.retention_seconds);
-        let now = &Moment { ledger_us: service.ledger.clock().earliest_us(), store_time, period, unswept, retention };
+        let retention = Duration::from_secs(node.settings.retention_seconds);
+        let now = &Moment { ledger_us: node.ledger.clock().earliest_us(), store_time, period, unswept, retention };
         let (verdicts, began) = (&verdicts, Instant::now());
         let notes = self.visits.due(notes, now, |note| write_of(note).is_some_and(|write| verdicts.contains(&write)));
         let visited = sweep_each(notes, |note| async move {
@@ -101,7 +96,7 @@ impl Leftovers {
                 self.visits.put_off(&note, now);
                 return Ok(());
             }
-            let visit = self.visit(service, &note, &write, has_verdict, stray_before).await;
+            let visit = self.visit(node, &note, &write, has_verdict, stray_before).await;
             if !matches!(visit, Ok(Some(_))) {
                 self.notes.forget(&note);
             }
@@ -112,41 +107,41 @@ impl Leftovers {
         });
         let needless = Vec::from_iter(verdicts.difference(&noted).cloned());
         let removed =
-            sweep_each(needless, |(query, token)| async move { service.ledger.remove_verdict(&query, &token).await });
+            sweep_each(needless, |(query, token)| async move { node.ledger.remove_verdict(&query, &token).await });
         let outcome = visited.await.and(removed.await.map_err(Into::into));
-        Box::pin(self.outdated.sweep(service)).await;
-        outcome.and(listed).and(service.catalogs.note_mounts().await)
+        Box::pin(self.outdated.sweep(node)).await;
+        outcome.and(listed).and(node.catalogs.note_mounts().await)
     }
 
     async fn visit(
         &self,
-        service: &QueryService,
+        node: &NodeContext,
         note: &ObjectMeta,
         (query, token): &(QueryId, String),
         has_verdict: bool,
         stray_before: SystemTime,
     ) -> Result<Option<i64>, QueryError> {
         let is_its = |log: &QueryLog| log.acceptance.change.as_ref().is_some_and(|change| change.token == *token);
-        let found = service.ledger.read(query, service.logs.cached(query)).await?;
+        let found = node.ledger.read(query, node.logs.cached(query)).await?;
         // It may have been retired since the verdicts were listed. Once its id is forgotten, it is given up.
         let verdict = match &found {
             Found::Query(_) if !has_verdict => None,
-            Found::Query(_) | Found::Expired { .. } => service.ledger.verdict(query, token).await?,
+            Found::Query(_) | Found::Expired { .. } => node.ledger.verdict(query, token).await?,
             Found::Nothing => None,
         };
         if let Some(log) = verdict {
-            let due_us = match self.collect(service, note, (&log, true), stray_before).await? {
+            let due_us = match self.collect(node, note, (&log, true), stray_before).await? {
                 Next::Collected(due_us) => due_us,
                 Next::Deferred(due_us) => return Ok(Some(due_us)),
             };
-            service.ledger.remove_verdict(query, token).await?;
+            node.ledger.remove_verdict(query, token).await?;
             if matches!(found, Found::Query(_)) || due_us.is_none() {
                 return Ok(due_us);
             }
         }
         match found {
             Found::Query(reading) if is_its(&reading.log) => {
-                return Ok(match self.collect(service, note, (&reading.log, false), stray_before).await? {
+                return Ok(match self.collect(node, note, (&reading.log, false), stray_before).await? {
                     Next::Collected(due_us) => due_us,
                     Next::Deferred(due_us) => Some(due_us),
                 });
@@ -157,7 +152,7 @@ impl Leftovers {
             Found::Nothing | Found::Query(_) => {
                 let _room = self.schema_room.take(note.size as usize).await;
                 if let Ok(intent) = self.read(note).await
-                    && let Some(catalog) = service.catalogs.get(&intent.catalog)
+                    && let Some(catalog) = node.catalogs.get(&intent.catalog)
                 {
                     catalog.remove_ticket(&intent).await;
                     catalog.remove_landmark(&intent).await;
@@ -173,17 +168,17 @@ impl Leftovers {
 
     async fn collect(
         &self,
-        service: &QueryService,
+        node: &NodeContext,
         note: &ObjectMeta,
         (log, has_verdict): (&QueryLog, bool),
         stray_before: SystemTime,
     ) -> Result<Next, QueryError> {
         let Some(ended_at_us) = log.ended_at_us() else { return Ok(Next::Collected(None)) };
-        let (is_foreign, now_us) = (service.ledger.is_foreign_write(log)?, service.ledger.clock().earliest_us());
+        let (is_foreign, now_us) = (node.ledger.is_foreign_write(log)?, node.ledger.clock().earliest_us());
         let again_us = now_us.saturating_add((now_us - ended_at_us) / 2);
         // Collecting would make the original's write fail, so it is given all the time that it can take.
         let age = stray_before.duration_since(note.last_modified.into());
-        if is_foreign && !age.is_ok_and(|age| age.as_secs() >= service.settings.time_limit_seconds) {
+        if is_foreign && !age.is_ok_and(|age| age.as_secs() >= node.settings.time_limit_seconds) {
             tracing::info!(query = %log.id, "a write's files are kept for now, as the original may commit them");
             return Ok(Next::Deferred(again_us));
         }
@@ -194,13 +189,13 @@ impl Leftovers {
             return self.remove(note).await;
         }
         let missing = || format!("this coordinator has no catalog {}", intent.catalog);
-        let catalog = service.catalogs.get(&intent.catalog);
+        let catalog = node.catalogs.get(&intent.catalog);
         let catalog = catalog.ok_or_else(|| QueryError::new(ErrorCode::CatalogUnavailable, missing()))?;
         let is_applied = log.state() == QueryState::Complete && !log.withdrawn;
         let is_settled = is_foreign || (log.prepared.is_some() && (is_applied || log.withdrawn));
         // Anybody may end a write that is not prepared, but only its owner gives up the files of one that is.
         let by = (log.prepared.is_some() && !is_foreign).then_some(log.owner);
-        let (memory, queries) = (&service.commits.memory, &LiveQueries::of(service));
+        let (memory, queries) = (&node.commits.memory, &LiveQueries::of(node));
         let delay = catalog.deletion_delay(&intent);
         let purge_at_us =
             ended_at_us.saturating_add(delay.unwrap_or_default().as_micros().try_into().unwrap_or(i64::MAX));
@@ -227,9 +222,9 @@ impl Leftovers {
             }
         }
         if is_applied && !is_foreign {
-            self.outdated.note(service, &intent, has_verdict);
+            self.outdated.note(node, &intent, has_verdict);
         }
-        if !intent.drops() && !collect_attempts(service, catalog, &intent, log, ended).await? {
+        if !intent.drops() && !collect_attempts(node, catalog, &intent, log, ended).await? {
             next = Next::Deferred(again_us);
         }
         if delay.is_none() {
@@ -242,7 +237,7 @@ impl Leftovers {
         }
         // An expiry that has met a damaged snapshot ends unknown, and has listed the files of the others.
         let has_freed_files = !is_foreign && (is_applied || (is_unknown && !intent.drops()));
-        if has_freed_files && !purge(service, catalog, &intent, is_overdue).await {
+        if has_freed_files && !purge(node, catalog, &intent, is_overdue).await {
             return Ok(Next::Deferred(again_us));
         }
         if intent.drops() { self.remove(note).await } else { Ok(next) }
@@ -255,18 +250,17 @@ impl Leftovers {
 
 /// Removes the files of the attempts that have lost. Returns false if they have to stay for now.
 async fn collect_attempts(
-    service: &QueryService,
+    node: &NodeContext,
     catalog: &Catalog,
     intent: &Intent,
     log: &QueryLog,
     ended: Ended<'_>,
 ) -> Result<bool, QueryError> {
     let is_garbage = |attempt| ended.is_foreign || log.has_given_up_files_of(attempt);
-    let queries = &LiveQueries::of(service);
-    let collected =
-        service.commits.memory.run_repeatable(|| catalog.collect(intent, ended, is_garbage, queries)).await?;
+    let queries = &LiveQueries::of(node);
+    let collected = node.commits.memory.run_repeatable(|| catalog.collect(intent, ended, is_garbage, queries)).await?;
     match collected {
-        Collected::Files(removed) => (0..removed).for_each(|_| service.metrics.object_collected()),
+        Collected::Files(removed) => (0..removed).for_each(|_| node.metrics.object_collected()),
         Collected::NotYet => {
             tracing::info!(query = %log.id, "a write's files are kept for now, as a clone may commit them")
         }
@@ -275,9 +269,9 @@ async fn collect_attempts(
 }
 
 /// Removes the files that a `DROP` or an expiry has freed. Returns false if that is to be tried again.
-async fn purge(service: &QueryService, catalog: &Catalog, intent: &Intent, is_overdue: bool) -> bool {
-    let queries = &LiveQueries::of(service);
-    let Err(error) = service.commits.memory.run_repeatable(|| catalog.purge(intent, queries)).await else {
+async fn purge(node: &NodeContext, catalog: &Catalog, intent: &Intent, is_overdue: bool) -> bool {
+    let queries = &LiveQueries::of(node);
+    let Err(error) = node.commits.memory.run_repeatable(|| catalog.purge(intent, queries)).await else {
         return true;
     };
     tracing::warn!(%error, target = %intent, for_good = is_overdue, "the files that a statement has freed are kept");

@@ -4,9 +4,11 @@
 //! state machines to clients, workers, the ledger and the store.
 //!
 //! - `http` speaks to clients and to other nodes, and `service` is what it says, free of any protocol.
+//! - `context` is what all parts share. Each keeps the rest of its state to itself.
 //! - `trino` says the same in Trino's protocol, and `console` is the web page that shows it.
 //! - `driver` feeds the scheduler and carries out its actions.
 //! - `heartbeat` shows that this node lives, and `failure_detector` watches the other coordinators, and finds orphans.
+//!   `recovery` takes those over or ends them.
 //! - `ledger_watch` sees to it that the ledger is the store's own, and has not gone back in time.
 //! - `trends` keeps a day's figures of the fleet, for the console's first page.
 //! - `access` says who may read and write what, and `audit` records who did. `history` makes a table of that record.
@@ -20,10 +22,12 @@ mod collector;
 mod commit_memory;
 mod confirmed;
 mod console;
+mod context;
 mod driver;
 mod failure_detector;
 mod fleet_log;
 mod heartbeat;
+mod held;
 mod history;
 mod http;
 mod in_use;
@@ -37,12 +41,12 @@ mod logs;
 mod membership;
 mod metrics;
 mod node;
-mod orphan;
 mod outdated_metadata;
 mod partials;
 mod planning;
 mod positions;
 mod query_locks;
+mod recovery;
 mod reuse;
 mod schema_room;
 mod service;

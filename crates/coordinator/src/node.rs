@@ -1,7 +1,6 @@
 //! Starts the parts of a coordinator, and stops them after a notice.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use holdfast_catalog::Catalogs;
@@ -16,23 +15,25 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::access::AccessControl;
 use crate::audit::AuditLog;
 use crate::being_planned::BeingPlanned;
 use crate::collector::Collector;
+use crate::confirmed::Confirmed;
+use crate::context::NodeContext;
 use crate::driver::{Commits, Driver, Effects, Engine, StepMemory, StoreSearch, watch_for_crashes};
 use crate::failure_detector::FailureDetector;
 use crate::heartbeat::HeartbeatWriter;
 use crate::ledger_quota::LedgerQuota;
-use crate::leftovers::Leftovers;
 use crate::live_memory::LiveMemory;
 use crate::logs::Logs;
 use crate::membership::{Member, Membership};
 use crate::metrics::Metrics;
 use crate::planning::Planning;
 use crate::positions::WarehousePositions;
-use crate::reuse::{Plans, Results};
-use crate::service::{PageReader, QueryService};
-use crate::trino::{HeldQuota, HeldWrites};
+use crate::recovery::Recovery;
+use crate::reuse::ResultReuse;
+use crate::service::{Deferred, OwnIds, PageReader, Queries, QueryService, Results, Submissions};
 use crate::{Settings, fleet_log, http, ledger_watch, positions, trends};
 
 /// Time for peers and workers to learn of the notice, and so to stop sending work here.
@@ -89,30 +90,32 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         _ = timeout(LONGEST_WAIT_FOR_PAIRING, tried.cancelled()) => {}
     }
 
-    let (service, engine) = assemble(Arc::new(settings), &listener, ledger, catalogs, store.clone())?;
-    let effects = Arc::new(effects_of(&service)?);
+    let (node, engine) = connect(Arc::new(settings), &listener, ledger, catalogs, store)?;
+    let (deferred, confirmed) = (Deferred::default(), Arc::new(Confirmed::default()));
+    let service = Arc::new(assemble(node.clone(), deferred.clone(), confirmed.clone())?);
+    let effects = Arc::new(effects_of(&node, deferred)?);
     watch_for_crashes(effects.clone())?;
 
     let mut parts = JoinSet::new();
     parts.spawn(engine.run(effects));
-    let (mut heartbeats, mut detector) =
-        (HeartbeatWriter::new(service.clone(), listener.url()), FailureDetector::new(service.clone()));
+    let mut heartbeats = HeartbeatWriter::new(node.clone(), listener.url());
+    let mut detector = FailureDetector::new(node.clone(), service.recovery.clone(), confirmed);
     // Peers should know of this node, and it of them, before it takes a query.
     heartbeats.write().await;
     let _ = detector.meet_peers().await;
-    service.ask_peers_about_inherited();
+    service.recovery.ask_peers_about_inherited();
     parts.spawn(heartbeats.run());
     parts.spawn(detector.run());
-    parts.spawn(Collector::new(service.clone(), store).run());
-    parts.spawn(ledger_watch::follow_archive(service.ledger.clone()));
-    parts.spawn(positions::note_all(service.catalogs.clone()));
+    parts.spawn(Collector::new(node.clone()).run());
+    parts.spawn(ledger_watch::follow_archive(node.ledger.clone()));
+    parts.spawn(positions::note_all(node.catalogs.clone()));
     parts.spawn(crate::access::survey(service.clone()));
-    parts.spawn(service.audit.clone().run());
-    parts.spawn(crate::partials::list_homes(service.driver.clone(), service.partials.clone()));
-    parts.spawn(fleet_log::run(service.driver.clone()));
-    parts.spawn(trends::sample(service.driver.clone(), service.metrics.clone()));
+    parts.spawn(node.audit.clone().run());
+    parts.spawn(crate::partials::list_homes(node.driver.clone(), node.partials.clone()));
+    parts.spawn(fleet_log::run(node.driver.clone()));
+    parts.spawn(trends::sample(node.driver.clone(), node.metrics.clone()));
 
-    parts.spawn(become_ready(service.clone(), listener.url().into()));
+    parts.spawn(become_ready(node.clone(), listener.url().into()));
     let router = http::router(service.clone()).merge(notice_routes);
     tokio::select! {
         () = listener.serve(router, drain(&service, notices)) => {}
@@ -120,41 +123,41 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         crash = first_crash(&mut parts) => return Err(crash.into()),
         refusal = refusal => return Err(refusal?.into()),
     }
-    service.audit.flush().await;
+    node.audit.flush().await;
     parts.shutdown().await;
-    let _ = timeout(LINGER, service.ledger.remove_heartbeat(service.id)).await;
+    let _ = timeout(LINGER, node.ledger.remove_heartbeat(node.id)).await;
     tracing::info!("drained");
     Ok(())
 }
 
-fn effects_of(service: &QueryService) -> Result<Effects, StartError> {
+fn effects_of(node: &NodeContext, deferred: Deferred) -> Result<Effects, StartError> {
     Ok(Effects {
-        id: service.id,
-        settings: service.settings.clone(),
-        steps: Planning::new(service.settings.planning_threads.into(), 0, 0)?,
-        step_memory: StepMemory::new(service.settings.planning_memory),
-        ledger: service.ledger.clone(),
-        membership: service.membership.clone(),
-        quota: service.quota.clone(),
-        logs: service.logs.clone(),
-        metrics: service.metrics.clone(),
-        driver: service.driver.clone(),
-        locks: service.locks.clone(),
-        deferred: service.deferred.clone(),
-        being_planned: service.being_planned.clone(),
-        search: StoreSearch::new(service.store.clone()),
-        catalogs: service.catalogs.clone(),
-        commits: service.commits.clone(),
+        id: node.id,
+        settings: node.settings.clone(),
+        steps: Planning::new(node.settings.planning_threads.into(), 0, 0)?,
+        step_memory: StepMemory::new(node.settings.planning_memory),
+        ledger: node.ledger.clone(),
+        membership: node.membership.clone(),
+        quota: node.quota.clone(),
+        logs: node.logs.clone(),
+        metrics: node.metrics.clone(),
+        driver: node.driver.clone(),
+        locks: node.locks.clone(),
+        deferred,
+        being_planned: node.being_planned.clone(),
+        search: StoreSearch::new(node.store.clone()),
+        catalogs: node.catalogs.clone(),
+        commits: node.commits.clone(),
     })
 }
 
-fn assemble(
+fn connect(
     settings: Arc<Settings>,
     listener: &Listener,
     ledger: Ledger,
     catalogs: Catalogs,
     store: Arc<dyn ObjectStore>,
-) -> Result<(Arc<QueryService>, Engine), StartError> {
+) -> Result<(Arc<NodeContext>, Engine), StartError> {
     let id = NodeId::new(Role::Coordinator, rand::random());
     let clock = ledger.clock().clone();
     let (driver, engine) = Driver::new(Scheduler::new(id, settings.scheduler(), clock.steady().now.into()), clock);
@@ -167,51 +170,39 @@ fn assemble(
         state: NodeState::Active,
         has_a_pulse: true,
     };
-    let floor_bytes = settings.planning_memory as usize / 2;
-    let planning = || Planning::new(settings.planning_threads.into(), settings.planning_queue, floor_bytes);
-    let commits = Commits::new(catalogs.clone(), store.clone(), settings.planning_memory as usize);
-    let service = QueryService {
+    let node = NodeContext {
         id,
-        logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes)),
-        quota: Arc::new(LedgerQuota::new(ledger.clone(), settings.user_ledger_bytes)),
-        ledger: ledger.clone(),
-        catalogs,
-        rules: crate::limits::watch(settings.limits.as_deref())?,
-        access: crate::access::watch(settings.access.as_deref())?,
-        directory: listener.directory(),
+        lifecycle: Default::default(),
+        access: AccessControl::watch(&settings, listener.directory())?,
         audit: Arc::new(AuditLog::new(store.clone())),
-        planning: [planning()?, planning()?],
+        metrics: Arc::new(Metrics::default()),
+        logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes)),
+        commits: Commits::new(catalogs.clone(), store.clone(), settings.planning_memory as usize),
+        membership: Arc::new(Membership::new(me, listener.client())),
+        partials: Arc::new(holdfast_partials::Client::new(listener.client())),
         being_planned: BeingPlanned::new(settings.planning_memory as usize),
         live_memory: LiveMemory::new(settings.live_query_memory as usize),
-        plans: Plans::new(settings.reuse_memory / 2),
-        results: Results::new(settings.reuse_memory / 2),
-        too_large: Default::default(),
+        quota: Arc::new(LedgerQuota::new(ledger.clone(), settings.user_ledger_bytes)),
         locks: Default::default(),
-        driver,
-        partials: Arc::new(holdfast_partials::Client::new(listener.client())),
-        membership: Arc::new(Membership::new(me, listener.client())),
-        pages: Arc::new(PageReader::new(store.clone())),
-        held_writes: HeldWrites(store.clone(), ledger.clone()),
-        store: store.clone(),
-        commits,
-        retry_queues: Default::default(),
-        held_quota: HeldQuota::default(),
-        leftovers: Leftovers::new(store),
-        metrics: Arc::new(Metrics::default()),
-        own_ids: Default::default(),
-        encoded_ahead: Default::default(),
-        deferred: Default::default(),
-        in_doubt: Default::default(),
-        unsettled: Default::default(),
-        turned_away: Default::default(),
-        confirmed: Default::default(),
-        detect_now: Default::default(),
-        ready: Default::default(),
-        draining: Default::default(),
-        closing: Default::default(),
         settings,
+        ledger,
+        store,
+        catalogs,
+        driver,
     };
-    Ok((Arc::new(service), engine))
+    Ok((Arc::new(node), engine))
+}
+
+/// Each part is given those that it calls, so no two call each other.
+fn assemble(node: Arc<NodeContext>, deferred: Deferred, confirmed: Arc<Confirmed>) -> Result<QueryService, StartError> {
+    let pages = Arc::new(PageReader::new(node.store.clone()));
+    let own_ids = Arc::new(OwnIds::new(node.clone()));
+    let recovery = Arc::new(Recovery::new(node.clone()));
+    let queries = Arc::new(Queries::new(node.clone(), recovery.clone()));
+    let results = Results::new(node.clone(), queries.clone(), pages.clone(), confirmed);
+    let reuse = Arc::new(ResultReuse::new(node.clone(), queries.clone(), pages));
+    let submissions = Submissions::new(node.clone(), queries.clone(), own_ids.clone(), reuse.clone(), deferred)?;
+    Ok(QueryService { node, submissions: Arc::new(submissions), queries, results, own_ids, reuse, recovery })
 }
 
 async fn first_crash(parts: &mut JoinSet<()>) -> JoinError {
@@ -226,37 +217,37 @@ async fn first_crash(parts: &mut JoinSet<()>) -> JoinError {
 
 /// Workers learn of a coordinator only from its peers. If the peers were replaced before that, as they are once this
 /// node says that it is ready, the fleet would be left knowing nobody.
-async fn become_ready(service: Arc<QueryService>, url: String) {
-    let peers_workers = || service.membership.active_peers().iter().map(|peer| peer.workers).max().unwrap_or(0);
+async fn become_ready(node: Arc<NodeContext>, url: String) {
+    let peers_workers = || node.membership.active_peers().iter().map(|peer| peer.workers).max().unwrap_or(0);
     let found_by_workers = async {
-        while service.driver.inspect(|scheduler, _| scheduler.active_workers()).await < peers_workers() {
+        while node.driver.inspect(|scheduler, _| scheduler.active_workers()).await < peers_workers() {
             sleep(POLL_INTERVAL).await;
         }
     };
     let _ = timeout(LONGEST_WAIT_FOR_WORKERS, found_by_workers).await;
-    service.ready.store(true, Ordering::Relaxed);
-    tracing::info!(id = %service.id, url, "ready");
-    holdfast_net::announce(service.id, &url);
+    node.lifecycle.become_ready();
+    tracing::info!(id = %node.id, url, "ready");
+    holdfast_net::announce(node.id, &url);
 }
 
 /// Waits for a notice, and then until the peers have taken every query or the time is up. Returns how
 /// long answers may still be sent.
-async fn drain(service: &QueryService, mut notices: Notices) -> Duration {
+async fn drain(QueryService { node, reuse, .. }: &QueryService, mut notices: Notices) -> Duration {
     let remaining = notices.next().await;
     let noticed = std::time::Instant::now();
     tracing::info!(?remaining, "draining");
-    service.driver.notice().await;
-    service.draining.cancel();
+    node.driver.notice().await;
+    node.lifecycle.draining().cancel();
 
     let handed_off = async {
-        tokio::join!(sleep(LINGER), service.hand_over_results());
-        while service.driver.inspect(|scheduler, _| scheduler.owned().len() > 0).await || !service.locks.is_empty() {
+        tokio::join!(sleep(LINGER), reuse.hand_over_results());
+        while node.driver.inspect(|scheduler, _| scheduler.owned().len() > 0).await || !node.locks.is_empty() {
             sleep(POLL_INTERVAL).await;
         }
     };
     if timeout(remaining, handed_off).await.is_err() {
         tracing::warn!("the notice ran out; any queries still here wait in the ledger for another coordinator");
     }
-    service.closing.cancel();
+    node.lifecycle.closing().cancel();
     remaining.saturating_sub(noticed.elapsed() + LINGER)
 }

@@ -12,8 +12,8 @@ use holdfast_catalog::Intent;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::context::NodeContext;
 use crate::in_use::LiveQueries;
-use crate::service::QueryService;
 
 /// In the time for which a file is kept. By default that is one in ten minutes.
 const MOST_LOOKS: u32 = 144;
@@ -41,26 +41,26 @@ impl NextLook {
     }
 }
 
-fn retention(service: &QueryService) -> Duration {
-    Duration::from_secs(service.settings.least_orphan_age_seconds)
+fn retention(node: &NodeContext) -> Duration {
+    Duration::from_secs(node.settings.least_orphan_age_seconds)
 }
 
 impl OutdatedMetadata {
     /// A write `is_new` the first time that it is looked at.
-    pub fn note(&self, service: &QueryService, write: &Intent, is_new: bool) {
-        let Some((uuid, intent)) = write.metadata_collection(retention(service)) else { return };
+    pub fn note(&self, node: &NodeContext, write: &Intent, is_new: bool) {
+        let Some((uuid, intent)) = write.metadata_collection(retention(node)) else { return };
         let mut tables = self.0.lock();
         let (look, _) = tables.entry(format!("{uuid} {intent}")).or_insert((NextLook::after(0), intent));
         look.writes_left = look.writes_left.saturating_sub(is_new.into());
     }
 
-    pub async fn sweep(&self, service: &QueryService) {
-        let (began, queries) = (Instant::now(), &LiveQueries::of(service));
+    pub async fn sweep(&self, node: &NodeContext) {
+        let (began, queries) = (Instant::now(), &LiveQueries::of(node));
         while began.elapsed() < LONGEST_SWEEP
-            && let Some((key, intent)) = self.take_due(began, retention(service))
+            && let Some((key, intent)) = self.take_due(began, retention(node))
         {
-            let Some(catalog) = service.catalogs.get(&intent.catalog) else { continue };
-            let outcome = service.commits.memory.run_repeatable(|| catalog.collect_metadata(&intent, queries)).await;
+            let Some(catalog) = node.catalogs.get(&intent.catalog) else { continue };
+            let outcome = node.commits.memory.run_repeatable(|| catalog.collect_metadata(&intent, queries)).await;
             let again_after = outcome.unwrap_or_else(|error| {
                 tracing::warn!(%error, target = %intent, "outdated metadata files are kept");
                 error.code.retryable().then_some(0)

@@ -65,3 +65,48 @@ fn the_table_of_crates_is_complete_and_imports_point_down_it() {
         assert!(above.is_empty(), "{name} imports {above:?}, which ARCHITECTURE.md puts above it");
     }
 }
+
+/// The text of each of the coordinator's files, by its path below `src`.
+fn coordinator_files() -> BTreeMap<String, String> {
+    let source = root().join("crates/coordinator/src");
+    let (mut paths, mut files) = (vec![source.clone()], BTreeMap::new());
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+        } else {
+            files.insert(path.strip_prefix(&source).unwrap().display().to_string(), fs::read_to_string(path).unwrap());
+        }
+    }
+    files
+}
+
+#[test]
+fn nothing_beneath_the_coordinators_front_ends_knows_of_them() {
+    const FRONT_ENDS: [&str; 3] = ["http", "trino", "console"];
+    let is_above = |path: &str| path == "node.rs" || FRONT_ENDS.iter().any(|it| path.starts_with(&format!("{it}/")));
+    for (path, text) in coordinator_files().iter().filter(|(path, _)| !is_above(path)) {
+        for import in text.split("crate::").skip(1).filter_map(|rest| rest.split([';', '(']).next()) {
+            let known = import.split(|c: char| !c.is_alphanumeric() && c != '_').find(|it| FRONT_ENDS.contains(it));
+            assert_eq!(known, None, "{path} imports a front end: move what they share to a part beneath it");
+        }
+    }
+}
+
+#[test]
+fn the_coordinators_parts_have_private_state_and_hold_only_parts_below_them() {
+    let (document, files) = (fs::read_to_string(root().join("ARCHITECTURE.md")).unwrap(), coordinator_files());
+    let section = document.split("\n## ").find(|it| it.starts_with("Inside a coordinator")).unwrap();
+    let parts = Vec::from_iter(section.lines().filter_map(|line| {
+        Some((line.strip_prefix("| `")?.split_once('`')?.0, line.split_once("`coordinator/")?.1.split_once('`')?.0))
+    }));
+    assert!(!parts.is_empty());
+    for (row, (part, path)) in parts.iter().enumerate() {
+        let fields = files[*path].split_once(&format!("pub struct {part} {{")).unwrap().1.split_once("\n}").unwrap().0;
+        assert!(!fields.contains("\n    pub"), "{part} has a public field");
+        let above = parts[..row].iter().find(|(other, _)| fields.contains(&format!("Arc<{other}>")));
+        assert_eq!(above, None, "{part} holds a part that ARCHITECTURE.md puts above it");
+    }
+    for (path, text) in &files {
+        assert!(!text.contains("impl QueryService"), "{path}: logic belongs to one of the parts");
+    }
+}

@@ -2,10 +2,12 @@
 //! planner knows no other way to a catalog.
 
 mod bindings;
+mod control;
 mod rules;
 mod survey;
 mod visible_tables;
 
-pub use rules::{Rules, watch};
+pub use control::AccessControl;
+pub use rules::Rules;
 pub use survey::survey;
 pub use visible_tables::VisibleTables;

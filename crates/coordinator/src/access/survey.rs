@@ -26,36 +26,36 @@ pub async fn survey(service: Arc<QueryService>) {
 }
 
 async fn mark_dropped(service: &QueryService) {
-    let mut drops = service.commits.drops.subscribe();
+    let mut drops = service.node.commits.drops.subscribe();
     loop {
         let Ok(tables) = drops.recv().await else { continue };
-        let rules = service.access.borrow().clone();
+        let rules = service.node.access.rules();
         for (name, found) in tables {
-            let _ = Bindings { service, rules: &rules }.mark_dropped(&name, &found).await;
+            let _ = Bindings { node: &service.node, rules: &rules }.mark_dropped(&name, &found).await;
         }
     }
 }
 
 /// Those that this coordinator has just committed. [`bind_all`] finds any that this misses.
 async fn bind_new_names(service: &Arc<QueryService>) {
-    let mut names = service.commits.new_names.subscribe();
+    let mut names = service.node.commits.new_names.subscribe();
     loop {
         let Ok(name) = names.recv().await else { continue };
-        let rules = service.access.borrow().clone();
+        let rules = service.node.access.rules();
         let _ = bind_name(service, &rules, &name).await;
     }
 }
 
 /// Looks at the start, whenever the rules change, and from time to time.
 async fn bind_all(service: &Arc<QueryService>) {
-    let mut access = service.access.clone();
+    let mut access = service.node.access.changes_of_rules();
     loop {
         let rules = access.borrow_and_update().clone();
-        let (bindings, mut pause) = (Bindings { service, rules: &rules }, EVERY);
+        let (bindings, mut pause) = (Bindings { node: &service.node, rules: &rules }, EVERY);
         let started = Instant::now();
         if rules.restrict_tables() {
             let mut outcome = Ok(());
-            for (name, catalog) in service.catalogs.iter().filter(|(name, _)| rules.restrict_within(name, None)) {
+            for (name, catalog) in service.node.catalogs.iter().filter(|(name, _)| rules.restrict_within(name, None)) {
                 outcome = outcome.and(bind_catalog(service, &rules, name, catalog).await);
             }
             for sql in rules.expressions() {
@@ -74,7 +74,7 @@ async fn bind_all(service: &Arc<QueryService>) {
 }
 
 async fn bind_name(service: &Arc<QueryService>, rules: &Rules, name: &TableName) -> Result<(), QueryError> {
-    let bindings = Bindings { service, rules };
+    let bindings = Bindings { node: &service.node, rules };
     if rules.on_columns_of(&bindings.with_twins(name.clone())).is_empty() {
         return bindings.look(name, &[], Occasion::Use).await.map(drop);
     }
@@ -88,11 +88,15 @@ async fn bind_sources(service: &Arc<QueryService>, sql: String) -> Result<(), Qu
     let pin = |seat: Arc<Seat>| {
         let (service, user, sql) = (service.clone(), user.clone(), sql.clone());
         async move {
-            let tables = VisibleTables::new(&service, &user).planned_at(&seat).read_by_rule();
+            let tables = VisibleTables::new(&service.queries, &user).planned_at(&seat).read_by_rule();
             holdfast_sql::pin_statement(&sql, &tables, &QueryContext::default(), Locale::default()).await?.check()
         }
     };
-    match service.within_budget(&user, &statement_id(wall_us(), rand::random()), Class::Adhoc, sql.len(), pin).await {
+    match service
+        .submissions
+        .within_budget(&user, &statement_id(wall_us(), rand::random()), Class::Adhoc, sql.len(), pin)
+        .await
+    {
         Err(error) if error.code.retryable() => Err(error),
         _ => Ok(()),
     }

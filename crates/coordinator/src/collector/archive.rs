@@ -11,11 +11,11 @@ use object_store::path::Path;
 use super::duties::Duty;
 use super::{Collector, sweep_each};
 use crate::audit::write_archived_queries;
-use crate::service::QueryService;
+use crate::context::NodeContext;
 
 impl Collector {
     pub(super) async fn archive(self: &Arc<Self>) -> Result<(), LedgerError> {
-        let QueryService { ledger, audit, settings, .. } = &*self.service;
+        let NodeContext { ledger, audit, settings, .. } = &*self.node;
         let on_batch = |batch: Vec<Summary>| {
             self.sweep_unpublished_pages(&batch);
             write_archived_queries(batch, &audit.files, &settings.prices)
@@ -25,7 +25,7 @@ impl Collector {
     }
 
     pub(super) async fn expire(&self) -> Result<(), LedgerError> {
-        let ledger = &self.service.ledger;
+        let ledger = &self.node.ledger;
         ledger.expire(ledger.clock().us_before(self.retention())).await
     }
 
@@ -38,7 +38,7 @@ impl Collector {
     }
 
     pub(super) async fn sweep_expired_batches(&self) -> Result<(), LedgerError> {
-        let ledger = &self.service.ledger;
+        let ledger = &self.node.ledger;
         sweep_each(ledger.expired_batches().await?, |batch| async move {
             let queries = ledger.queries_with_objects(&batch).await?;
             for root in [PAGES, RECORDS] {

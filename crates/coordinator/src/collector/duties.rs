@@ -70,7 +70,7 @@ impl Collector {
         let (mut ledger_time_us, mut moved_at) = (0, Instant::now());
         loop {
             sleep(tick).await;
-            let (Some(rank), Ok(done)) = (collector.rank(), collector.service.ledger.sweeps().await) else { continue };
+            let (Some(rank), Ok(done)) = (collector.rank(), collector.node.ledger.sweeps().await) else { continue };
             while let Some(finished) = sweeps.try_join_next() {
                 running.remove(&finished.expect("a sweep has panicked"));
             }
@@ -105,11 +105,11 @@ impl Collector {
         unswept: Duration,
     ) -> Result<(), QueryError> {
         self.sweep(duty, unswept).await?;
-        Ok(self.service.ledger.note_sweep(name, began_at_us).await?)
+        Ok(self.node.ledger.note_sweep(name, began_at_us).await?)
     }
 
     pub(super) fn period(&self, duty: Duty) -> Duration {
-        let settings = &self.service.settings;
+        let settings = &self.node.settings;
         let period = Duration::from_secs(settings.sweep_seconds.min(settings.retention_seconds / 2).max(1));
         let is_quick = matches!(duty, Duty::Expiry | Duty::Archive | Duty::Merge | Duty::Outputs);
         if is_quick { period.min(QUICK_SWEEP_INTERVAL) } else { period }
@@ -117,9 +117,9 @@ impl Collector {
 
     /// How many coordinators go before this one. `None` if it is leaving.
     fn rank(&self) -> Option<u32> {
-        let mut members = self.service.membership.members();
+        let mut members = self.node.membership.members();
         members.retain(|member| member.state == NodeState::Active);
         members.sort_by_key(|member| (!member.stable, member.id));
-        members.iter().position(|member| member.id == self.service.id).map(|rank| rank as u32)
+        members.iter().position(|member| member.id == self.node.id).map(|rank| rank as u32)
     }
 }

@@ -34,9 +34,10 @@ use tokio::time::{Instant, timeout};
 use self::duties::Duty;
 use self::walk::Walk;
 use crate::audit::{transfer_ended_queries, transfer_refusals};
+use crate::context::NodeContext;
+use crate::held;
 use crate::history::History;
-use crate::service::QueryService;
-use crate::trino;
+use crate::leftovers::Leftovers;
 
 /// An object that the ledger knows nothing of may belong to an acceptance that is still being written.
 const STRAY_LIFETIME: Duration = Duration::from_secs(3600);
@@ -49,8 +50,9 @@ const MOST_KNOWN_NEEDED: u64 = 100_000;
 const REVISITS: usize = 32;
 
 pub struct Collector {
-    service: Arc<QueryService>,
+    node: Arc<NodeContext>,
     store: Arc<dyn ObjectStore>,
+    leftovers: Leftovers,
     /// Objects that were found to be needed, and when their query ended. Until it is due to expire, the ledger is not
     /// asked about them again.
     known_needed: Cache<Path, i64>,
@@ -89,15 +91,16 @@ impl Emptied {
 }
 
 impl Collector {
-    pub fn new(service: Arc<QueryService>, store: Arc<dyn ObjectStore>) -> Self {
+    pub fn new(node: Arc<NodeContext>) -> Self {
+        let (store, leftovers) = (node.store.clone(), Leftovers::new(node.store.clone()));
         let (pages, records, emptied, released, store_time_asked) = Default::default();
         let (known_needed, store_time) = (Cache::new(MOST_KNOWN_NEEDED), SystemTime::UNIX_EPOCH.into());
-        Self { service, store, known_needed, pages, records, emptied, released, store_time, store_time_asked }
+        Self { node, store, leftovers, known_needed, pages, records, emptied, released, store_time, store_time_asked }
     }
 
     /// `unswept` is the time since any coordinator last did this duty.
     async fn sweep(self: &Arc<Self>, duty: Duty, unswept: Duration) -> Result<(), QueryError> {
-        let QueryService { ledger, audit, settings, leftovers, .. } = &*self.service;
+        let NodeContext { ledger, audit, settings, .. } = &*self.node;
         if matches!(
             duty,
             Duty::LateOutputs | Duty::Pages | Duty::Records | Duty::Leftovers | Duty::Aged | Duty::Uploads
@@ -120,7 +123,7 @@ impl Collector {
             Duty::Leftovers => {
                 let [store_time, stray_before] =
                     [Duration::ZERO, STRAY_LIFETIME].map(|age| self.store_time_before(age));
-                return leftovers.sweep(&self.service, self.period(duty), unswept, store_time, stray_before).await;
+                return self.leftovers.sweep(&self.node, self.period(duty), unswept, store_time, stray_before).await;
             }
             Duty::Audit => {
                 let queries = transfer_ended_queries(ledger, &audit.files, &settings.prices).await;
@@ -145,7 +148,7 @@ impl Collector {
     }
 
     fn retention(&self) -> Duration {
-        Duration::from_secs(self.service.settings.retention_seconds)
+        Duration::from_secs(self.node.settings.retention_seconds)
     }
 
     /// Once for the duties that begin together. A store that takes no writes must still be swept, so a failure only
@@ -194,7 +197,7 @@ impl Collector {
     async fn sweep_outputs(&self, folder: Path) -> Result<Option<Path>, LedgerError> {
         let Some(query) = folder.filename().and_then(|name| name.parse().ok()) else { return Ok(Some(folder)) };
         // A live query can have a great many outputs, so here the ledger is asked before the listing too.
-        if let Found::Query(reading) = self.service.logs.read(&query).await?
+        if let Found::Query(reading) = self.node.logs.read(&query).await?
             && reading.log.ending.is_none()
         {
             self.sweep_released(&folder, &reading.log).await?;
@@ -229,7 +232,7 @@ impl Collector {
 
     /// The oldest go first. They are the ones that have expired, so a sweep that is cut short has made headway.
     async fn sweep_folders(&self, root: &str, walk: &Walk) -> Result<(), LedgerError> {
-        let expired_by_us = self.service.ledger.clock().us_before(self.retention());
+        let expired_by_us = self.node.ledger.clock().us_before(self.retention());
         let mut folders = BTreeMap::<_, Vec<_>>::new();
         for object in walk.next_slice(&*self.store, root).await? {
             let is_needed =
@@ -245,21 +248,21 @@ impl Collector {
 
     async fn sweep_uploads(&self) -> Result<(), LedgerError> {
         let cutoff = self.store_time_before(STRAY_LIFETIME.min(self.retention().max(Duration::from_secs(30))));
-        let uploads = UnfinishedUploads::find(&self.service.settings.store, cutoff).await?;
-        let live: HashSet<QueryId> = self.service.ledger.live_queries().await?.into_iter().map(|it| it.id).collect();
+        let uploads = UnfinishedUploads::find(&self.node.settings.store, cutoff).await?;
+        let live: HashSet<QueryId> = self.node.ledger.live_queries().await?.into_iter().map(|it| it.id).collect();
         uploads.remove(|key| is_ours(key) && query_of(key).is_none_or(|query| !live.contains(&query))).await?;
         Ok(())
     }
 
     async fn sweep_audit_log(&self) -> Result<(), LedgerError> {
-        let cutoff = self.store_time_before(days(self.service.settings.audit_days.into()));
-        self.delete(self.service.audit.files.older_than(cutoff).await?).await
+        let cutoff = self.store_time_before(days(self.node.settings.audit_days.into()));
+        self.delete(self.node.audit.files.older_than(cutoff).await?).await
     }
 
     /// One that never became a query stays until it has its line in the audit log.
     async fn sweep_statements(&self) -> Result<(), LedgerError> {
         let audited = stream::iter(self.older_than(STATEMENTS, STRAY_LIFETIME).await?).map(async |object| {
-            let may_go = trino::release(&self.service, &query_of(&object.location)?, &object.location).await;
+            let may_go = held::release(&self.node, &query_of(&object.location)?, &object.location).await;
             may_go.inspect_err(|error| tracing::warn!(%error, "cannot audit a statement")).ok()?.then_some(object)
         });
         let batches = audited.buffer_unordered(QUERIES_AT_ONCE).filter_map(std::future::ready).chunks(256);
@@ -274,7 +277,7 @@ impl Collector {
     }
 
     async fn sweep_folder(&self, root: &str, query: &QueryId, mut objects: Vec<ObjectMeta>) -> Result<(), LedgerError> {
-        match self.service.ledger.read(query, self.service.logs.cached(query)).await? {
+        match self.node.ledger.read(query, self.node.logs.cached(query)).await? {
             Found::Nothing => {
                 let cutoff = self.store_time_before(STRAY_LIFETIME.max(self.retention()));
                 objects.retain(|object| SystemTime::from(object.last_modified) < cutoff);
@@ -301,7 +304,7 @@ impl Collector {
         let mut deletions = self.store.delete_stream(stream::iter(objects).map(|object| Ok(object.location)).boxed());
         while let Some(deletion) = deletions.next().await {
             match deletion {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => self.service.metrics.object_collected(),
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => self.node.metrics.object_collected(),
                 Err(error) => return Err(error.into()),
             }
         }

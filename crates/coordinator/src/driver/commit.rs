@@ -27,8 +27,8 @@ use super::{Effects, Event, crash};
 use crate::commit_memory::{Allowance, CommitMemory, too_large};
 use crate::in_use::LiveQueries;
 use crate::membership::calls;
+use crate::recovery::Inherited;
 use crate::schema_room::SchemaRoom;
-use crate::service::inherited::Inherited;
 
 const READS_AT_ONCE: usize = 32;
 /// The scheduler prepares no write of more than half of this.

@@ -31,7 +31,7 @@ pub fn view_for(user: &User, rules: &Rules) -> View {
     }
 }
 
-/// Says in SQL what `QueryService::may_read` says of one query.
+/// Says in SQL what `AccessControl::may_read` says of one query.
 fn is_shown(user: &User, rules: &Rules) -> String {
     if user.admin {
         return "true".to_owned();

@@ -12,6 +12,6 @@ use super::Service;
 
 pub async fn day(State(service): Service, _: Admin, Path(day): Path<NaiveDate>) -> Result<Response, ApiError> {
     let unavailable = |error: object_store::Error| ApiError::new(ErrorCode::StoreUnavailable, error.to_string());
-    let lines = service.audit.files.read(day).await.map_err(unavailable)?;
+    let lines = service.node.audit.files.read(day).await.map_err(unavailable)?;
     Ok(([(CONTENT_TYPE, "application/jsonl")], Body::from_stream(lines)).into_response())
 }

@@ -23,7 +23,7 @@ impl FromRequestParts<Arc<QueryService>> for BaseUrl {
         let host = host.or(parts.uri.authority().map(|authority| authority.as_str()));
         let host = host.ok_or_else(|| ApiError::new(ErrorCode::BadRequest, "the request names no host"))?;
         let is_tls =
-            first("x-forwarded-proto").map_or(service.settings.node.tls_cert.is_some(), |name| name == "https");
+            first("x-forwarded-proto").map_or(service.node.settings.node.tls_cert.is_some(), |name| name == "https");
         Ok(Self(format!("{}://{host}", if is_tls { "https" } else { "http" })))
     }
 }

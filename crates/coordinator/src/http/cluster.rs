@@ -1,7 +1,6 @@
 //! What a coordinator shows of itself and the cluster, and the door for workers.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Json;
@@ -34,11 +33,11 @@ impl<S: Sync> FromRequestParts<S> for UserOrPeer {
 }
 
 pub async fn health(State(service): Service) -> Result<Json<Value>, ApiError> {
-    if !service.ready.load(Ordering::Relaxed) {
+    if !service.node.lifecycle.is_ready() {
         let starting = ApiError::new(ErrorCode::Overloaded, "the workers are still connecting");
         return Err(starting.with_status(StatusCode::SERVICE_UNAVAILABLE));
     }
-    Ok(Json(json!({ "id": service.id })))
+    Ok(Json(json!({ "id": service.node.id })))
 }
 
 /// Tells a client whose token it has.
@@ -47,42 +46,44 @@ pub async fn user(user: User) -> Json<Value> {
 }
 
 pub async fn nodes(State(service): Service, UserOrPeer(user): UserOrPeer) -> Json<Value> {
-    if let Some(user) = user.filter(|user| service.check_monitor(user).is_err()) {
-        return Json(json!({ "nodes": service.nodes_for(&user).await, "shared_faults": [], "wanted_workers": 0 }));
+    if let Some(user) = user.filter(|user| service.node.access.check_monitor(user).is_err()) {
+        return Json(
+            json!({ "nodes": service.queries.nodes_for(&user).await, "shared_faults": [], "wanted_workers": 0 }),
+        );
     }
     let (shared_faults, wanted) =
-        service.driver.inspect(|scheduler, _| (scheduler.shared_faults(), scheduler.wanted_workers())).await;
-    Json(json!({ "nodes": service.nodes().await, "shared_faults": shared_faults, "wanted_workers": wanted }))
+        service.node.driver.inspect(|scheduler, _| (scheduler.shared_faults(), scheduler.wanted_workers())).await;
+    Json(json!({ "nodes": service.queries.nodes().await, "shared_faults": shared_faults, "wanted_workers": wanted }))
 }
 
 /// Like the metrics, they name no user and no query.
 pub async fn trends(State(service): Service, user: User) -> Result<Json<Value>, ApiError> {
-    service.check_monitor(&user)?;
-    let periods = service.metrics.trends.periods(&service.settings.prices);
-    let shared_faults = service.driver.inspect(|scheduler, _| scheduler.shared_faults()).await;
+    service.node.access.check_monitor(&user)?;
+    let periods = service.node.metrics.trends.periods(&service.node.settings.prices);
+    let shared_faults = service.node.driver.inspect(|scheduler, _| scheduler.shared_faults()).await;
     Ok(Json(json!({
-        "coordinator": service.id,
-        "peers": service.membership.active_peers().len(),
+        "coordinator": service.node.id,
+        "peers": service.node.membership.active_peers().len(),
         "shared_faults": shared_faults,
         "periods": periods,
     })))
 }
 
 pub async fn turned_away(State(service): Service, _: Peer, JsonBody((worker, why)): JsonBody<(WorkerInfo, Sickness)>) {
-    service.turned_away.note(worker, why);
+    service.queries.note_turned_away(worker, why);
 }
 
 /// Those that a worker should dial, and that a client may move to.
 pub async fn coordinators(State(service): Service, _: UserOrPeer) -> Json<Value> {
-    let members = service.membership.members().into_iter().filter(|member| member.state != NodeState::Gone);
+    let members = service.node.membership.members().into_iter().filter(|member| member.state != NodeState::Gone);
     let coordinators: Vec<Value> = members.map(|member| json!({ "id": member.id, "url": member.url })).collect();
-    Json(json!({ "coordinators": coordinators, "cluster": service.ledger.cluster_id().ok() }))
+    Json(json!({ "coordinators": coordinators, "cluster": service.node.ledger.cluster_id().ok() }))
 }
 
 /// The URLs of a few workers at random, which a new one asks what to cache.
 pub async fn some_workers(State(service): Service, _: Peer) -> Json<Vec<Arc<str>>> {
     const HOW_MANY: usize = 6;
-    let urls = service.driver.inspect(|scheduler, _| {
+    let urls = service.node.driver.inspect(|scheduler, _| {
         let active = scheduler.workers().into_iter().filter(|worker| worker.state == NodeState::Active);
         active.map(|worker| worker.info.url).choose_multiple(&mut rand::rng(), HOW_MANY)
     });
@@ -90,27 +91,27 @@ pub async fn some_workers(State(service): Service, _: Peer) -> Json<Vec<Arc<str>
 }
 
 pub async fn homes_of_partials(State(service): Service, _: Peer) -> bytes::Bytes {
-    holdfast_protocol::codec::encode(&service.partials.homes())
+    holdfast_protocol::codec::encode(&service.node.partials.homes())
 }
 
 pub async fn metrics(State(service): Service, user: User) -> Result<Response, ApiError> {
-    service.check_monitor(&user)?;
-    let snapshot = service.driver.inspect(|scheduler, _| crate::metrics::Snapshot::of(scheduler)).await;
-    Ok(holdfast_net::metrics_response(&service.metrics.registry(snapshot)))
+    service.node.access.check_monitor(&user)?;
+    let snapshot = service.node.driver.inspect(|scheduler, _| crate::metrics::Snapshot::of(scheduler)).await;
+    Ok(holdfast_net::metrics_response(&service.node.metrics.registry(snapshot)))
 }
 
 pub async fn link(State(service): Service, request: LinkRequest) -> Result<Response, ApiError> {
-    let pairing = service.ledger.pairing().map_err(QueryError::from)?;
-    let patience = LONGEST_WAIT_FOR_WITNESS.saturating_sub(service.ledger.unwitnessed_for()).max(BRIEFLY);
+    let pairing = service.node.ledger.pairing().map_err(QueryError::from)?;
+    let patience = LONGEST_WAIT_FOR_WITNESS.saturating_sub(service.node.ledger.unwitnessed_for()).max(BRIEFLY);
     // A copy of the store lacks the new number. If the store takes none, the worker is asked for the last that it took.
-    let _ = service.ledger.witness_now(patience).await;
-    let driver = service.driver.clone();
+    let _ = service.node.ledger.witness_now(patience).await;
+    let driver = service.node.driver.clone();
     let greeting = Greeting {
         pairing: pairing.into(),
-        cluster_id: service.ledger.cluster_id().map_err(QueryError::from)?.into(),
-        store: service.ledger.store_fingerprint().map_err(QueryError::from)?,
-        sequence: service.ledger.sequence_in_store(),
-        has_access_rules: service.settings.access.is_some(),
+        cluster_id: service.node.ledger.cluster_id().map_err(QueryError::from)?.into(),
+        store: service.node.ledger.store_fingerprint().map_err(QueryError::from)?,
+        sequence: service.node.ledger.sequence_in_store(),
+        has_access_rules: service.node.settings.access.is_some(),
     };
-    Ok(request.accept(service.id, greeting, |link| driver.serve_link(link)))
+    Ok(request.accept(service.node.id, greeting, |link| driver.serve_link(link)))
 }

@@ -123,9 +123,9 @@ async fn store_token(
     let verifier = verifier_in(headers, id)
         .ok_or_else(|| failed("this login has expired, or was begun in another browser; begin again"))?;
     let token = login.finish(&code, verifier, &format!("{base}{CALLBACK}")).await?;
-    let waiting = serde_json::to_vec(&Waiting { token, since_us: service.ledger.clock().now_us() });
+    let waiting = serde_json::to_vec(&Waiting { token, since_us: service.node.ledger.clock().now_us() });
     let sealed = login.seal(id, waiting.expect("a text and a number are JSON"));
-    service.store.put(&place_of(id), sealed.into()).await.map_err(unavailable)?;
+    service.node.store.put(&place_of(id), sealed.into()).await.map_err(unavailable)?;
     Ok(())
 }
 
@@ -139,7 +139,7 @@ async fn token(State(service): Service, login: Login, base: BaseUrl, Path(secret
             }
         }
     };
-    let answer = match timeout(LONG_POLL, service.closing.run_until_cancelled(arrival)).await {
+    let answer = match timeout(LONG_POLL, service.node.lifecycle.closing().run_until_cancelled(arrival)).await {
         Ok(Some(token)) => json!({ "token": token }),
         _ => json!({ "nextUri": token_url(&base.0, &secret) }),
     };
@@ -147,14 +147,14 @@ async fn token(State(service): Service, login: Login, base: BaseUrl, Path(secret
 }
 
 async fn waiting_token(service: &QueryService, login: &Login, id: LoginId) -> Option<String> {
-    let sealed = service.store.get(&place_of(id)).await.ok()?.bytes().await.ok()?;
+    let sealed = service.node.store.get(&place_of(id)).await.ok()?.bytes().await.ok()?;
     let Waiting { token, since_us } = serde_json::from_slice(&login.open(id, &sealed)?).ok()?;
-    (since_us > service.ledger.clock().us_before(TOKEN_WAITS_FOR)).then_some(token)
+    (since_us > service.node.ledger.clock().us_before(TOKEN_WAITS_FOR)).then_some(token)
 }
 
 /// A client says that it has its token. The collector deletes those of clients that never say so.
 async fn forget(State(service): Service, _: Login, Path(secret): Path<String>) -> Result<StatusCode, ApiError> {
-    match service.store.delete(&place_of(LoginId::of(&secret))).await {
+    match service.node.store.delete(&place_of(LoginId::of(&secret))).await {
         Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(StatusCode::NO_CONTENT),
         Err(error) => Err(unavailable(error)),
     }

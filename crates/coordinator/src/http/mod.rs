@@ -47,7 +47,7 @@ pub fn router(service: Arc<QueryService>) -> Router {
         .route("/metrics", get(cluster::metrics))
         .route(LINK_PATH, get(cluster::link))
         .merge(internal::router())
-        .merge(crate::trino::router())
+        .merge(crate::trino::router(service.clone()))
         .route_layer(from_fn_with_state(service.clone(), login::challenge))
         .merge(login::router())
         .merge(crate::console::router())
@@ -58,13 +58,13 @@ pub fn router(service: Arc<QueryService>) -> Router {
 /// Each answer names its cluster too, since a query has other pages after a restore.
 async fn only_if_meant(State(service): Service, request: Request, next: Next) -> Result<Response, ApiError> {
     let mut response = match request.headers().get(CLUSTER) {
-        Some(meant) if *meant != service.ledger.cluster_id().map_err(QueryError::from)? => {
+        Some(meant) if *meant != service.node.ledger.cluster_id().map_err(QueryError::from)? => {
             let other = ApiError::new(ErrorCode::Overloaded, "another cluster has this address now");
             other.with_status(StatusCode::SERVICE_UNAVAILABLE).into_response()
         }
         _ => next.run(request).await,
     };
-    if let Some(id) = service.ledger.cluster_id().ok().and_then(|id| id.parse().ok()) {
+    if let Some(id) = service.node.ledger.cluster_id().ok().and_then(|id| id.parse().ok()) {
         response.headers_mut().insert(CLUSTER, id);
     }
     Ok(response)

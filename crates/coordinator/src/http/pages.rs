@@ -26,7 +26,7 @@ pub async fn page(
     Path((_, number)): Path<(String, u64)>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let (page, charge) = match service.page(&user, &query, number, WAIT).await? {
+    let (page, charge) = match service.results.page(&user, &query, number, WAIT).await? {
         PageReply::Ready(page, charge) => (page, charge),
         PageReply::NotYet => return Ok((StatusCode::ACCEPTED, Json(json!({ "ready": false }))).into_response()),
         PageReply::Never(error) => return Err(ApiError::from(error).with_status(StatusCode::CONFLICT)),
@@ -68,5 +68,5 @@ pub async fn acknowledge(
     Id(query): Id,
     JsonBody(Acknowledgement { page }): JsonBody<Acknowledgement>,
 ) -> Result<Json<Value>, ApiError> {
-    Ok(Json(json!({ "acknowledged": service.acknowledge(&user, &query, page).await? })))
+    Ok(Json(json!({ "acknowledged": service.results.acknowledge(&user, &query, page).await? })))
 }

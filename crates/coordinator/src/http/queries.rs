@@ -30,7 +30,7 @@ pub async fn submit(
 ) -> Result<(StatusCode, Json<Status>), ApiError> {
     let submission = match body {
         Ok(JsonBody(submission)) => submission,
-        Err(refusal) => return Err(service.audit.unread(&service.ledger, &sender, &id, refusal).await),
+        Err(refusal) => return Err(service.node.audit.unread(&service.node.ledger, &sender, &id, refusal).await),
     };
     // A task of its own, so that a client that hangs up does not keep its statement out of the audit log.
     tokio::spawn(accept_or_refuse(service, sender, id, submission)).await.map_err(|panic| crashed(&panic))?
@@ -45,34 +45,35 @@ async fn accept_or_refuse(
     let sent_at_us = wall_us();
     let submitting = async {
         let query = id.parse().map_err(|error: InvalidId| QueryError::new(ErrorCode::BadRequest, error.to_string()))?;
-        service.submit(&sender, query, submission.clone()).await
+        service.submissions.submit(&sender, query, submission.clone()).await
     };
     let error = match submitting.await {
         Ok(it) => return Ok((if it.created { StatusCode::CREATED } else { StatusCode::OK }, Json(it.status))),
         Err(error) => error,
     };
     let (sql, catalog, schema) = (&submission.sql, submission.catalog.as_deref(), submission.schema.as_deref());
-    let (user, origin, rights) = (sender.acts_as(), &sender.origin, &service.rights_of(&sender));
+    let (user, origin, rights) = (sender.acts_as(), &sender.origin, &service.node.access.rights_of(&sender));
     let statement = Statement { user, origin, rights, sent_at_us, id: &id, sql, catalog, schema };
-    service.audit.refused(&service.ledger, statement, &error).await?;
+    service.node.audit.refused(&service.node.ledger, statement, &error).await?;
     if error.code != ErrorCode::Overloaded {
         return Err(error.into());
     }
     let user = sender.permitted()?;
     let (class, shape) = (submission.class.unwrap_or_default(), Shape::new(&user.name, sql));
-    Err(ApiError { retry_after: service.retry_after(user, class, shape).await, ..error.into() })
+    Err(ApiError { retry_after: service.submissions.retry_after(user, class, shape).await, ..error.into() })
 }
 
 pub async fn status(State(service): Service, user: User, Id(query): Id) -> Result<Json<Status>, ApiError> {
-    Ok(Json(service.status(&user, &query).await?))
+    Ok(Json(service.queries.status(&user, &query).await?))
 }
 
 pub async fn cancel(State(service): Service, user: User, Id(query): Id) -> Result<Json<Status>, ApiError> {
-    Ok(Json(service.cancel(&user, &query).await?))
+    Ok(Json(service.queries.cancel(&user, &query).await?))
 }
 
 pub async fn profile(State(service): Service, user: User, Id(query): Id) -> Result<Response, ApiError> {
-    let (log, profile) = (service.hold_log(&user, &query).await?, service.profile(&user, &query).await?);
+    let (log, profile) =
+        (service.results.hold_log(&user, &query).await?, service.queries.profile(&user, &query).await?);
     let describe = move || {
         let mut profile = json!(profile);
         profile["sql"] = json!(log.acceptance.sql);
@@ -91,6 +92,7 @@ pub async fn list(
     user: User,
     Query(listing): Query<Listing>,
 ) -> Result<Json<Value>, ApiError> {
-    let (queries, is_whole) = service.list(&user, listing.limit.unwrap_or(DEFAULT_LISTED).min(MOST_LISTED)).await?;
+    let (queries, is_whole) =
+        service.queries.list(&user, listing.limit.unwrap_or(DEFAULT_LISTED).min(MOST_LISTED)).await?;
     Ok(Json(json!({ "queries": queries, "whole": is_whole })))
 }

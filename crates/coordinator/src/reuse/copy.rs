@@ -12,8 +12,8 @@ use holdfast_shuffle::{Page, PageLimits, PageWriter, StoreAccess, Throttle};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
+use super::ResultReuse;
 use super::results::{KeptPages, KeptResult};
-use crate::service::QueryService;
 
 /// For all copies through the store together. Each counts as its size, within the next two bounds.
 pub(super) const COPYING_BYTES: usize = 128 << 20;
@@ -32,7 +32,7 @@ pub(super) fn is_worth_copying(bytes: u64, pages: u64, execution_ms: u64) -> boo
     bytes / COPIED_BYTES_PER_MS + pages * MS_PER_PAGE <= execution_ms.max(ALWAYS_WORTH_MS)
 }
 
-impl QueryService {
+impl ResultReuse {
     /// The pages are durable once this returns, or are inline. `None` stands for any failure.
     pub(super) async fn copy_pages(&self, result: &KeptResult, to: &QueryId) -> Option<Segment> {
         timeout(PATIENCE + Duration::from_millis(result.execution_ms), self.write_copy(result, to)).await.ok()?
@@ -40,9 +40,9 @@ impl QueryService {
 
     async fn write_copy(&self, result: &KeptResult, to: &QueryId) -> Option<Segment> {
         // Only a query's first owner copies to the store, and only once, so nobody else writes under this name.
-        let attempt = Attempt { epoch: Epoch::FIRST.on(self.ledger.timeline().ok()?), number: 0 };
+        let attempt = Attempt { epoch: Epoch::FIRST.on(self.node.ledger.timeline().ok()?), number: 0 };
         let output = AttemptId { task: TaskId { stage: StageId::OF_COPY, index: 0 }, attempt };
-        let (store, io) = (self.store.clone(), Handle::current());
+        let (store, io) = (self.node.store.clone(), Handle::current());
         let access = StoreAccess { store, io, sending: Throttle::new(None), turn: None, part_bytes: 0 };
         let inline_bytes = if result.is_inline() { usize::MAX } else { 0 };
         let limits = PageLimits { page_rows: usize::MAX, page_bytes: usize::MAX, inline_bytes };
@@ -57,7 +57,7 @@ impl QueryService {
             KeptPages::Stored { query, ledger_time_us } => {
                 let bytes = result.stats.published_bytes.clamp(LEAST_COPY_BYTES, MOST_COPY_BYTES);
                 _room = self.results.copying.acquire_many(bytes as u32).await;
-                let Found::Query(source) = self.logs.read(query).await.ok()? else { return None };
+                let Found::Query(source) = self.node.logs.read(query).await.ok()? else { return None };
                 if source.log.has_gap || source.log.acceptance.context.ledger_time_us != *ledger_time_us {
                     return None;
                 }
@@ -75,6 +75,6 @@ impl QueryService {
         let (reused_bytes, published_bytes) = (result.table_bytes(), result.stats.published_bytes);
         let stats = QueryStats { reused_result: true, reused_bytes, published_bytes, ..QueryStats::default() };
         let segments = Vec::from_iter(Some(copy).filter(|copy| copy.pages > 0));
-        [Entry::Published(segments), Entry::Ended(Ending { stats, ..self.ending(log, Outcome::Complete) })]
+        [Entry::Published(segments), Entry::Ended(Ending { stats, ..self.node.ending(log, Outcome::Complete) })]
     }
 }

@@ -9,21 +9,22 @@ use holdfast_planner::ResultKey;
 use holdfast_protocol::{Acceptance, Entry, Profile, QueryContext, QueryId, QueryLog, Record};
 use tokio::time::{timeout, timeout_at};
 
+use super::ResultReuse;
 use super::results::{KeptResult, RunKey, Source};
 use crate::driver::report_end;
-use crate::orphan;
-use crate::service::{LONGEST_DEFERRAL, QueryService};
+use crate::recovery;
+use crate::service::LONGEST_DEFERRAL;
 
 /// A follower waits for this part of its time limit, so that it has nearly all of that left if its leader fails.
 const PATIENCE_PARTS: u32 = 10;
 /// The scheduler seldom writes for a query that waits, so a second try nearly always finds the next position free.
 const APPEND_TRIES: usize = 3;
 
-impl QueryService {
+impl ResultReuse {
     /// Where a query that has been planned, and not yet accepted, will get its result. It waits a moment for a run that has
     /// just begun, since a query that is complete when it is accepted takes one write to the ledger instead of three.
     pub async fn find_source(self: &Arc<Self>, key: ResultKey, context: &QueryContext) -> Source {
-        let (run_key, seniority) = (RunKey::new(key.key, context), (context.ledger_time_us, self.id));
+        let (run_key, seniority) = (RunKey::new(key.key, context), (context.ledger_time_us, self.node.id));
         let mut source = match self.results.find_or_lead(run_key, &context.user, seniority) {
             Source::Lead(lead) => self.ask_peers_for_result(lead, key.scan_bytes).await,
             found => found,
@@ -43,7 +44,7 @@ impl QueryService {
         let acceptance = Acceptance { plan: Bytes::new(), ..Acceptance::clone(&planned.acceptance) };
         let entries =
             [Entry::Accepted(acceptance.into())].into_iter().chain(self.completion_by_copy(planned, result, copy));
-        Some(Record { writer: self.id, entries: entries.collect() })
+        Some(Record { writer: self.node.id, entries: entries.collect() })
     }
 
     /// Writes such a record, which adds up to `log`, and retires its query. The answer is as for an append.
@@ -53,18 +54,19 @@ impl QueryService {
         record: &Record,
     ) -> Result<(Appended, u64), LedgerError> {
         let (user, profile) = (&log.acceptance.context.user, Profile { stats: log.stats, ..Profile::default() });
-        if self.ledger.accept_retired_if_free(log, &profile, self.quota.footprint(user)).await? {
-            report_end(&self.metrics, log);
+        if self.node.ledger.accept_retired_if_free(log, &profile, self.node.quota.footprint(user)).await? {
+            report_end(&self.node.metrics, log);
             return Ok((Appended::Written, 0));
         }
-        let (appended, bytes) = self.ledger.append_within(&log.id, 0, record, &self.quota.share(user)).await?;
+        let (appended, bytes) =
+            self.node.ledger.append_within(&log.id, 0, record, &self.node.quota.share(user)).await?;
         if appended == Appended::Written {
-            report_end(&self.metrics, log);
-            let (service, log) = (self.clone(), log.clone());
+            report_end(&self.node.metrics, log);
+            let (reuse, log) = (self.clone(), log.clone());
             // If this fails, a round of failure detection retires it.
             tokio::spawn(async move {
-                let _guard = service.locks.lock(&log.id).await;
-                orphan::retire(&service, &log).await
+                let _guard = reuse.node.locks.lock(&log.id).await;
+                recovery::retire(&reuse.node, &log).await
             });
         }
         Ok((appended, bytes))
@@ -72,20 +74,20 @@ impl QueryService {
 
     /// The scheduler has been given `query` as a follower. It is completed from `source`, or else let run.
     pub fn follow(self: &Arc<Self>, source: Source, query: QueryId, context: Arc<QueryContext>) {
-        let service = self.clone();
+        let reuse = self.clone();
         tokio::spawn(async move {
-            let (key, seniority) = (RunKey::of_result(source.key(), &context), (context.ledger_time_us, service.id));
-            if service.complete_follower(source, &query, &context).await.is_none() {
-                if let Source::Lead(lead) = service.results.find_or_lead(key, &context.user, seniority) {
-                    service.lead(lead, query.clone());
+            let (key, seniority) = (RunKey::of_result(source.key(), &context), (context.ledger_time_us, reuse.node.id));
+            if reuse.complete_follower(source, &query, &context).await.is_none() {
+                if let Source::Lead(lead) = reuse.results.find_or_lead(key, &context.user, seniority) {
+                    reuse.lead(lead, query.clone());
                 }
-                service.driver.unfollowed(query).await;
+                reuse.node.driver.unfollowed(query).await;
             }
         });
     }
 
     async fn complete_follower(&self, source: Source, query: &QueryId, context: &QueryContext) -> Option<()> {
-        let time_limit = Duration::from_secs(self.settings.time_limit_seconds);
+        let time_limit = Duration::from_secs(self.node.settings.time_limit_seconds);
         let patience = context.limits.run_ms.map_or(time_limit, Duration::from_millis).min(time_limit) / PATIENCE_PARTS;
         let (key, result) = match source {
             Source::Kept(key, result) => (key, result),
@@ -100,15 +102,15 @@ impl QueryService {
         for _ in 0..APPEND_TRIES {
             // Like a cancel, it takes the position at which the scheduler or a successor would write next.
             let record =
-                Record { writer: self.id, entries: self.completion_by_copy(&log, &result, copy.clone()).into() };
-            let share = self.quota.share(&context.user);
+                Record { writer: self.node.id, entries: self.completion_by_copy(&log, &result, copy.clone()).into() };
+            let share = self.node.quota.share(&context.user);
             if let (Appended::Written, bytes) =
-                self.ledger.append_within(query, log.next_position, &record, &share).await.ok()?
+                self.node.ledger.append_within(query, log.next_position, &record, &share).await.ok()?
             {
-                self.quota.charge_more(query, bytes);
+                self.node.quota.charge_more(query, bytes);
                 Arc::make_mut(&mut log).apply(&record);
-                self.logs.remember(log.clone());
-                self.driver.log_grown(log).await;
+                self.node.logs.remember(log.clone());
+                self.node.driver.log_grown(log).await;
                 return Some(());
             }
             log = self.log_of_follower(query).await?;
@@ -118,8 +120,8 @@ impl QueryService {
 
     /// `None` if the query has ended or has been taken over.
     async fn log_of_follower(&self, query: &QueryId) -> Option<Arc<QueryLog>> {
-        let Found::Query(reading) = self.logs.read(query).await.ok()? else { return None };
+        let Found::Query(reading) = self.node.logs.read(query).await.ok()? else { return None };
         let is_waiting = |log: &Arc<QueryLog>| log.ending.is_none() && log.epoch.is_first() && !log.has_gap;
-        Some(reading.log).filter(|log| log.owner == self.id && is_waiting(log))
+        Some(reading.log).filter(|log| log.owner == self.node.id && is_waiting(log))
     }
 }

@@ -8,22 +8,22 @@ use holdfast_protocol::{Outcome, QueryId, QueryLog, QueryState, Wait};
 use holdfast_shuffle::PageObject;
 use tokio::time::{Instant, timeout_at};
 
+use super::ResultReuse;
 use super::copy::is_worth_copying;
 use super::results::{KeptPages, KeptResult, Lead};
-use crate::service::QueryService;
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// Thousands may be queued, and each check is an event for the scheduler.
 const CHECK_QUEUED_EVERY: Duration = Duration::from_secs(5);
 
-impl QueryService {
+impl ResultReuse {
     /// `query` has been accepted here.
     pub fn lead(self: &Arc<Self>, lead: Lead, query: QueryId) {
-        let service = self.clone();
+        let reuse = self.clone();
         tokio::spawn(async move {
-            service.await_end(&lead, &query).await;
-            if let Some(log) = service.logs.cached(&query)
-                && let Some(result) = service.result_of(&log).await
+            reuse.await_end(&lead, &query).await;
+            if let Some(log) = reuse.node.logs.cached(&query)
+                && let Some(result) = reuse.result_of(&log).await
             {
                 lead.complete(Arc::new(result));
             }
@@ -33,19 +33,19 @@ impl QueryService {
     /// Returns early if the run is not worth waiting for: it has moved, waits for its reader, or makes too many pages.
     async fn await_end(&self, lead: &Lead, query: &QueryId) {
         let progress = || {
-            let log = self.logs.cached(query).filter(|log| log.ending.is_none())?;
+            let log = self.node.logs.cached(query).filter(|log| log.ending.is_none())?;
             Some((log.next_position, log.published_pages()))
         };
         let mut next_check = Instant::now() + CHECK_EVERY;
         while let Some((length, pages)) = progress() {
-            if timeout_at(next_check, self.logs.grown(query, length)).await.is_ok() {
+            if timeout_at(next_check, self.node.logs.grown(query, length)).await.is_ok() {
                 match progress() {
                     Some((longer, _)) if longer > length => continue,
                     // It has ended, or the cache has missed a record.
                     _ => return,
                 }
             }
-            let Some(view) = self.view_here(query).await else { return };
+            let Some(view) = self.queries.view_here(query).await else { return };
             let age_ms = lead.run.started.elapsed().as_millis() as u64;
             if view.pace.waiting_for == Some(Wait::Reader)
                 || !is_worth_copying(view.stats.published_bytes, pages, age_ms)
@@ -66,7 +66,7 @@ impl QueryService {
         let pages = if segments.iter().all(|segment| segment.inline.is_some()) {
             let mut pages = Vec::new();
             for segment in segments {
-                let object = PageObject::open(self.store.clone(), &log.id, segment).await.ok()?;
+                let object = PageObject::open(self.node.store.clone(), &log.id, segment).await.ok()?;
                 for number in 0..segment.pages {
                     let page = object.page(number).await.ok()?;
                     pages.push((Bytes::copy_from_slice(&page.ipc), page.rows));

@@ -21,6 +21,26 @@ mod ranked;
 mod results;
 mod scope;
 
+use std::sync::Arc;
+
 pub use plans::{NewPlan, Plans};
-pub use results::{Results, Source};
+use results::KeptResults;
+pub use results::Source;
 pub use scope::Reuse;
+
+use crate::context::NodeContext;
+use crate::service::{PageReader, Queries};
+
+/// The results that this coordinator keeps, and the runs that others may follow.
+pub struct ResultReuse {
+    node: Arc<NodeContext>,
+    queries: Arc<Queries>,
+    pages: Arc<PageReader>,
+    results: Arc<KeptResults>,
+}
+
+impl ResultReuse {
+    pub fn new(node: Arc<NodeContext>, queries: Arc<Queries>, pages: Arc<PageReader>) -> Self {
+        Self { results: KeptResults::new(node.settings.reuse_memory / 2), node, queries, pages }
+    }
+}

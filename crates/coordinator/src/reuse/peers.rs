@@ -12,9 +12,9 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::ResultReuse;
 use super::results::{KeptResult, Lead, RunKey, Seniority, Source};
 use crate::membership::{BRIEFLY, calls};
-use crate::service::QueryService;
 
 /// To ask one peer costs about a hundredth of the CPU time of a query that scans this much.
 const SCAN_BYTES_PER_PEER: u64 = 1 << 20;
@@ -51,7 +51,7 @@ impl Question {
     }
 }
 
-impl QueryService {
+impl ResultReuse {
     /// Gives the lead back if no peer has the result or is making it.
     pub(super) async fn ask_peers_for_result(self: &Arc<Self>, lead: Lead, scan_bytes: u64) -> Source {
         let follow = Source::Follow(lead.key.result, lead.run.clone());
@@ -66,7 +66,8 @@ impl QueryService {
     async fn first_answer(&self, question: &Question, scan_bytes: u64) -> Option<(NodeId, Answer)> {
         let wait = (SHORTEST_WAIT + Duration::from_millis(scan_bytes / SCAN_BYTES_PER_MS)).min(BRIEFLY);
         let ask = async |peer: NodeId| {
-            let answer = timeout(wait, self.membership.call::<Option<Answer>>(peer, calls::RESULT, question)).await;
+            let answer =
+                timeout(wait, self.node.membership.call::<Option<Answer>>(peer, calls::RESULT, question)).await;
             Some((peer, answer.inspect_err(|_| self.results.slow_peers.note_silence(peer, Instant::now())).ok()???))
         };
         let mut peers = self.peers_that_run_queries();
@@ -82,7 +83,7 @@ impl QueryService {
 
     /// In a random order.
     fn peers_that_run_queries(&self) -> Vec<NodeId> {
-        let peers = self.membership.active_peers().into_iter().filter(|peer| !peer.stable);
+        let peers = self.node.membership.active_peers().into_iter().filter(|peer| !peer.stable);
         let mut peers = Vec::from_iter(peers.map(|peer| peer.id));
         peers.shuffle(&mut rand::rng());
         peers
@@ -91,7 +92,7 @@ impl QueryService {
     /// Stands in for a peer's run, so that one request waits there for all the followers here.
     async fn relay(self: Arc<Self>, peer: NodeId, lead: Lead) {
         let question = Question::new(&lead, LONG_POLL);
-        let ask = || timeout(2 * LONG_POLL, self.membership.call(peer, calls::RESULT, &question));
+        let ask = || timeout(2 * LONG_POLL, self.node.membership.call(peer, calls::RESULT, &question));
         while let Ok(Some(Some(answer))) = ask().await {
             if let Answer::Kept(result) = answer {
                 return lead.complete(result);
@@ -115,15 +116,17 @@ impl QueryService {
         let (mut results, mut peers) =
             (self.results.best_first().into_iter().peekable(), self.peers_that_run_queries());
         if peers.is_empty() {
-            peers.extend(self.membership.active_peers().iter().map(|peer| peer.id));
+            peers.extend(self.node.membership.active_peers().iter().map(|peer| peer.id));
         }
         while let (Some(&peer), Some(_)) = (peers.last(), results.peek()) {
-            let (mut handover, mut bytes) = (Handover { from: self.id, results: Vec::new() }, 0);
+            let (mut handover, mut bytes) = (Handover { from: self.node.id, results: Vec::new() }, 0);
             while let Some((key, result)) = results.next_if(|_| bytes < HANDOVER_BYTES) {
                 bytes += result.memory_bytes();
                 handover.results.push((key, result));
             }
-            if timeout(LONG_POLL, self.membership.call(peer, calls::KEEP_RESULTS, &handover)).await != Ok(Some(true)) {
+            if timeout(LONG_POLL, self.node.membership.call(peer, calls::KEEP_RESULTS, &handover)).await
+                != Ok(Some(true))
+            {
                 peers.pop();
                 results = Vec::from_iter(handover.results.into_iter().chain(results)).into_iter().peekable();
             }
@@ -132,13 +135,13 @@ impl QueryService {
 
     /// False if they should go to another peer.
     pub fn keep_results_of_peer(&self, Handover { from, results }: Handover) -> bool {
-        let takes_them = self.is_member(from) && !self.draining.is_cancelled();
+        let takes_them = self.is_member(from) && !self.node.lifecycle.draining().is_cancelled();
         results.into_iter().filter(|_| takes_them).for_each(|(key, result)| self.results.keep(key, result));
         takes_them
     }
 
     /// A coordinator of a copy of the ledger takes this node for a peer, but its queries are not this cluster's.
     fn is_member(&self, node: NodeId) -> bool {
-        self.membership.members().iter().any(|member| member.id == node)
+        self.node.membership.members().iter().any(|member| member.id == node)
     }
 }

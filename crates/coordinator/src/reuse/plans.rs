@@ -10,7 +10,7 @@ use holdfast_sql::{Pinned, PlanKey, Tables};
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 
-use crate::service::QueryService;
+use crate::context::NodeContext;
 
 /// Each commit makes the plans of its table useless, and nothing else says so.
 const FORGET_AFTER: Duration = Duration::from_mins(10);
@@ -37,12 +37,11 @@ impl Plans {
             self.0.insert(plan.key, (Arc::new(plan), bytes));
         }
     }
-}
 
-impl QueryService {
     /// The plan of `sql`, which has been pinned in this context.
     pub async fn reuse_or_plan(
         &self,
+        node: &NodeContext,
         sql: &str,
         context: &QueryContext,
         pinned: Pinned,
@@ -54,11 +53,11 @@ impl QueryService {
             (parts.part("scope", &context.reuse_scope).part("fleet", fleet).build(), snapshots)
         };
         let key = pinned.plan_key(sql).map(finish);
-        if let Some((kept, _)) = key.as_ref().and_then(|(key, _)| self.plans.0.get(key)) {
-            self.metrics.plan_reused();
+        if let Some((kept, _)) = key.as_ref().and_then(|(key, _)| self.0.get(key)) {
+            node.metrics.plan_reused();
             return Ok((kept.planned.clone(), None));
         }
-        let planned = plan_pinned(pinned, tables, context, &self.settings.planner, fleet, &*self.partials).await?;
+        let planned = plan_pinned(pinned, tables, context, &node.settings.planner, fleet, &*node.partials).await?;
         // An `EXPLAIN ANALYZE` has no result key. It is planned anew, for the partial aggregates that there are now.
         let key = key.filter(|_| planned.result_key.is_some() && !planned.reads_clock);
         let new = key.map(|(key, _snapshots)| NewPlan { key, planned: planned.clone(), _snapshots });

@@ -156,7 +156,7 @@ impl Run {
 
 /// The leader's side of a [`Run`]. If it is dropped without a result, the followers run by themselves.
 pub struct Lead {
-    results: Arc<Results>,
+    results: Arc<KeptResults>,
     pub(super) key: RunKey,
     pub(super) run: Run,
     state: watch::Sender<RunState>,
@@ -180,7 +180,7 @@ impl Drop for Lead {
     }
 }
 
-pub struct Results {
+pub struct KeptResults {
     known: Mutex<Known>,
     /// Bounds the memory of the copies that go through the store.
     pub(super) copying: Semaphore,
@@ -201,7 +201,7 @@ impl Known {
     }
 }
 
-impl Results {
+impl KeptResults {
     pub fn new(capacity_bytes: u64) -> Arc<Self> {
         let known = Mutex::new(Known { kept: RankedCache::new(capacity_bytes as usize), runs: HashMap::new() });
         Arc::new(Self {

@@ -1,6 +1,7 @@
 //! Encodes the next page of a result while the client is still parsing this one.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::document::encode_rows;
-use super::{Service, batches_of};
+use super::{Trino, batches_of};
 use crate::json::{bounded, in_background};
 use crate::service::NumberedPage;
 
@@ -41,15 +42,15 @@ impl EncodedAhead {
 }
 
 /// Starts on the page after `page`, if that is being fetched and there is room.
-pub fn encode_next(service: &Service, user: &str, page: &NumberedPage, knows_precisions: bool) {
+pub fn encode_next(trino: &Arc<Trino>, user: &str, page: &NumberedPage, knows_precisions: bool) {
     let (log, number) = (page.log.clone(), page.number + 1);
-    let Some(next) = service.pages.peek(&log.id, number) else { return };
-    let mut all = service.encoded_ahead.0.lock();
+    let Some(next) = trino.service.results.reader().peek(&log.id, number) else { return };
+    let mut all = trino.encoded_ahead.0.lock();
     if all.len() >= MOST_PAGES {
         return;
     }
     let (key, (encoded, rows)) = ((log.id.clone(), number, knows_precisions), oneshot::channel());
-    let (service, user, own_key) = (service.clone(), user.to_owned(), key.clone());
+    let (trino, user, own_key) = (trino.clone(), user.to_owned(), key.clone());
     let encode = async move {
         let next = next.await?;
         let encode = move || encode_rows(&log.acceptance.columns, &batches_of(&next, number)?, knows_precisions);
@@ -60,7 +61,7 @@ pub fn encode_next(service: &Service, user: &str, page: &NumberedPage, knows_pre
         // After a failure, the request encodes the page itself, and reports what is wrong.
         encode.await;
         tokio::time::sleep(KEPT_FOR).await;
-        service.encoded_ahead.0.lock().remove(&own_key);
+        trino.encoded_ahead.0.lock().remove(&own_key);
     });
     all.insert(key, Encoding { rows, _task: AbortOnDropHandle::new(task) });
 }

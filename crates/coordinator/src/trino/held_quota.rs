@@ -8,8 +8,8 @@ use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::held::Kept;
-use crate::service::QueryService;
+use crate::context::NodeContext;
+use crate::held::{HeldWrites, Kept};
 
 /// Each coordinator holds up to this part of a user's share of the ledger.
 const PARTS: u64 = 16;
@@ -31,8 +31,8 @@ struct Account {
 
 impl HeldQuota {
     /// Any coordinator may have started or withdrawn a statement. That is looked up only when room is short.
-    pub async fn charge(&self, service: &QueryService, user: &str, id: &QueryId, bytes: u64) -> Result<(), QueryError> {
-        let (bytes, limit_bytes) = (bytes.max(LEAST_BYTES), service.settings.user_ledger_bytes / PARTS);
+    pub async fn charge(&self, node: &NodeContext, user: &str, id: &QueryId, bytes: u64) -> Result<(), QueryError> {
+        let (bytes, limit_bytes) = (bytes.max(LEAST_BYTES), node.settings.user_ledger_bytes / PARTS);
         for _ in 0..MOST_LOOKED_UP {
             let (other, since) = {
                 let mut accounts = self.0.lock();
@@ -49,8 +49,8 @@ impl HeldQuota {
             };
             if other == *id
                 || since.elapsed() > CHARGED_FOR
-                || !matches!(service.logs.read(&other).await?, Found::Nothing)
-                || matches!(service.held_writes.read(&other).await?, Some(Kept::Withdrawn { .. }))
+                || !matches!(node.logs.read(&other).await?, Found::Nothing)
+                || matches!(HeldWrites::of(node).read(&other).await?, Some(Kept::Withdrawn { .. }))
             {
                 self.release(user, &other);
             }

@@ -6,7 +6,6 @@
 
 mod ahead;
 mod document;
-mod held;
 mod held_quota;
 mod kill_query;
 mod outcome;
@@ -37,20 +36,25 @@ use holdfast_sql::statement::session::is_analyze;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::ahead::EncodedAhead;
+use self::ahead::EncodedAhead;
 use self::document::Document;
-pub use self::held::HeldWrites;
-use self::held::sent_on_another_timeline;
-pub use self::held_quota::HeldQuota;
+use self::held_quota::HeldQuota;
 use self::outcome::Outcome;
-pub use self::retry_queue::RetryQueues;
+use self::retry_queue::RetryQueues;
 use self::session::Session;
-pub use self::statement::release;
-use self::statement::{Fate, Started, not_started, withdraw};
+use self::statement::{Fate, Started, withdraw};
+use crate::held::{HeldWrites, not_started, sent_on_another_timeline};
 use crate::json::{answer_in_background, bounded, in_background_unless, is_small_as_json};
-use crate::service::{NumberedPage, PageReply, QueryService, Status};
+use crate::service::{NumberedPage, PageReply, QueryService, Status, will_pass};
 
-type Service = Arc<QueryService>;
+/// The state of this front end, which no other part sees.
+struct Trino {
+    service: Arc<QueryService>,
+    held_writes: HeldWrites,
+    held_quota: HeldQuota,
+    encoded_ahead: EncodedAhead,
+    retry_queues: RetryQueues,
+}
 
 /// Clients give up on a request after 30 seconds.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
@@ -63,7 +67,9 @@ const WAIT: Duration = Duration::from_secs(1);
 /// page in so many, and goes on for as long as the client comes back here.
 const TRY_AHEAD_EVERY: u64 = 16;
 
-pub fn router() -> Router<Service> {
+pub fn router<S>(service: Arc<QueryService>) -> Router<S> {
+    let (held_quota, encoded_ahead, retry_queues) = Default::default();
+    let trino = Trino { held_writes: HeldWrites::of(&service.node), service, held_quota, encoded_ahead, retry_queues };
     Router::new()
         .route("/v1/info", get(info))
         .route("/v1/statement", post(start).head(heartbeat))
@@ -75,6 +81,7 @@ pub fn router() -> Router<Service> {
             get(outcome).head(heartbeat).delete(async |_: User| StatusCode::NO_CONTENT),
         )
         .route("/v1/query/{id}", get(query_info).delete(cancel))
+        .with_state(Arc::new(trino))
 }
 
 async fn info() -> Json<Value> {
@@ -85,17 +92,23 @@ async fn info() -> Json<Value> {
 /// A query does not need its client, so there is nothing to keep alive.
 async fn heartbeat(_: User) {}
 
-async fn start(State(service): State<Service>, mut session: Session, body: Result<TextBody, ApiError>) -> Response {
-    let id = keys::statement_id(wall_us(), service.number_for_id());
+async fn start(State(trino): State<Arc<Trino>>, mut session: Session, body: Result<TextBody, ApiError>) -> Response {
+    let id = keys::statement_id(wall_us(), trino.service.own_ids.number_for_id());
     let text = match body {
         Ok(TextBody(text)) => text,
         Err(refusal) => {
-            return service.audit.unread(&service.ledger, &session.sender, id.as_str(), refusal).await.into_response();
+            return trino
+                .service
+                .node
+                .audit
+                .unread(&trino.service.node.ledger, &session.sender, id.as_str(), refusal)
+                .await
+                .into_response();
         }
     };
-    let started = statement::start(&service, &session, &id, text).await;
+    let started = statement::start(&trino, &session, &id, text).await;
     // It is known once a statement has been accepted or held.
-    session.timeline = service.ledger.timeline().unwrap_or_default();
+    session.timeline = trino.service.node.ledger.timeline().unwrap_or_default();
     let document = Document::new(&session, &id);
     match started {
         Ok(Started::Query(status)) => {
@@ -116,13 +129,13 @@ async fn start(State(service): State<Service>, mut session: Session, body: Resul
 }
 
 async fn start_held(
-    State(service): State<Service>,
+    State(trino): State<Arc<Trino>>,
     session: Session,
     Path(id): Path<QueryId>,
 ) -> Result<Document, ApiError> {
     let document = Document::new(&session, &id);
-    let fate = statement::start_held(&service, &session.sender, &id).await;
-    Ok(match fate.and_then(|fate| if_sent_on(session.timeline, fate, &service)) {
+    let fate = statement::start_held(&trino, &session.sender, &id).await;
+    Ok(match fate.and_then(|fate| if_sent_on(session.timeline, fate, &trino)) {
         Ok(Fate::Accepted(status)) => with_status(document, &status).continued_at(0),
         Ok(Fate::NeverStarts(error)) => document.failed(&error),
         // Neither says what became of the write.
@@ -135,9 +148,11 @@ async fn start_held(
 }
 
 /// That a backup lacks a statement does not show that it never started.
-fn if_sent_on(timeline: Timeline, fate: Fate, service: &Service) -> Result<Fate, QueryError> {
+fn if_sent_on(timeline: Timeline, fate: Fate, trino: &Arc<Trino>) -> Result<Fate, QueryError> {
     Ok(match fate {
-        Fate::NeverStarts(error) if error.code == ErrorCode::Cancelled && timeline != service.ledger.timeline()? => {
+        Fate::NeverStarts(error)
+            if error.code == ErrorCode::Cancelled && timeline != trino.service.node.ledger.timeline()? =>
+        {
             Fate::NeverStarts(sent_on_another_timeline())
         }
         fate => fate,
@@ -159,14 +174,14 @@ fn used(catalog: String, schema: String, document: Document) -> Response {
 }
 
 /// The document after the last page.
-async fn end(State(service): State<Service>, session: Session, Path(id): Path<QueryId>) -> Result<Response, ApiError> {
+async fn end(State(trino): State<Arc<Trino>>, session: Session, Path(id): Path<QueryId>) -> Result<Response, ApiError> {
     let (user, document) = (session.sender.permitted()?, || Document::new(&session, &id));
-    service.learn_from_owner(&id).await;
-    match timeout(GIVE_UP_AFTER, service.hold_log(user, &id)).await {
+    trino.service.own_ids.learn_from_owner(&id).await;
+    match timeout(GIVE_UP_AFTER, trino.service.results.hold_log(user, &id)).await {
         Ok(Ok(log)) => {
             // JDBC takes the count from the last document.
             let count = match log.acceptance.change {
-                Some(_) => service.pages.read(&log, 0).await?.batches().unwrap_or_default(),
+                Some(_) => trino.service.results.reader().read(&log, 0).await?.batches().unwrap_or_default(),
                 None => Vec::new(),
             };
             let blank = document();
@@ -193,12 +208,12 @@ async fn end(State(service): State<Service>, session: Session, Path(id): Path<Qu
 }
 
 async fn query_info(
-    State(service): State<Service>,
+    State(trino): State<Arc<Trino>>,
     session: Session,
     Path(id): Path<QueryId>,
 ) -> Result<Response, ApiError> {
     let user = session.sender.permitted()?;
-    let log = service.hold_log(user, &id).await?;
+    let log = trino.service.results.hold_log(user, &id).await?;
     let mut document = with_log(Document::new(&session, &id), &log);
     if let Some(error) = log.error() {
         document = document.failed(&error);
@@ -207,11 +222,11 @@ async fn query_info(
 }
 
 async fn next(
-    State(service): State<Service>,
+    State(trino): State<Arc<Trino>>,
     mut session: Session,
     Path((id, number)): Path<(QueryId, u64)>,
 ) -> Result<Response, ApiError> {
-    let timeline = service.ledger.timeline().map_err(QueryError::from);
+    let timeline = trino.service.node.ledger.timeline().map_err(QueryError::from);
     // A client that has read no page can begin on any timeline.
     if let (0, Ok(timeline)) = (number, &timeline) {
         session.timeline = *timeline;
@@ -227,11 +242,11 @@ async fn next(
             return Ok(PageReply::Never(QueryError::new(ErrorCode::OutputLost, message)));
         }
         if number == 0 {
-            service.learn_from_owner(&id).await;
+            trino.service.own_ids.learn_from_owner(&id).await;
         }
-        match service.owner_has_no_news(user, &id, number).await {
+        match trino.service.results.owner_has_no_news(user, &id, number).await {
             true => Ok(PageReply::NotYet),
-            false => service.page(user, &id, number, deadline - Instant::now()).await,
+            false => trino.service.results.page(user, &id, number, deadline - Instant::now()).await,
         }
     };
     let Ok(reply) = timeout(GIVE_UP_AFTER, page).await else {
@@ -240,9 +255,9 @@ async fn next(
     let without_rows = match reply {
         Ok(PageReply::Ready(page, charge)) => {
             let blank = document();
-            let encoded = service.encoded_ahead.take(&page, session.knows_precisions).await;
+            let encoded = trino.encoded_ahead.take(&page, session.knows_precisions).await;
             if encoded.is_some() || number.is_multiple_of(TRY_AHEAD_EVERY) {
-                ahead::encode_next(&service, &user.name, &page, session.knows_precisions);
+                ahead::encode_next(&trino, &user.name, &page, session.knows_precisions);
             }
             let is_small = is_small_as_json(&page.page, &page.log.acceptance.columns);
             let encode = move || charge.cover(bounded(|| with_page(blank, &page, encoded).map(Document::into_json))?);
@@ -255,7 +270,7 @@ async fn next(
                 Err(error) => document().failed(&error),
             }
         }
-        Ok(PageReply::NotYet) => match timeout(WAIT, service.progress(user, &id)).await {
+        Ok(PageReply::NotYet) => match timeout(WAIT, trino.service.queries.progress(user, &id)).await {
             Ok(Ok(status)) => with_status(document(), &status).continued_at(number),
             _ => try_again(),
         },
@@ -266,17 +281,12 @@ async fn next(
         }
         Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired) => return Err(error.into()),
         // The request has failed, and not the query, which may be a write that takes effect.
-        Err(error) if !service.log(user, &id).await.is_ok_and(|log| log.acceptance.change.is_none()) => {
+        Err(error) if !trino.service.queries.log(user, &id).await.is_ok_and(|log| log.acceptance.change.is_none()) => {
             return Err(error.into());
         }
         Err(error) => document().failed(&error),
     };
     Ok(without_rows.into_response())
-}
-
-fn will_pass(error: &QueryError) -> bool {
-    use ErrorCode::{CatalogUnavailable, LedgerUnavailable, Overloaded, StoreUnavailable};
-    matches!(error.code, LedgerUnavailable | StoreUnavailable | CatalogUnavailable | Overloaded)
 }
 
 fn with_page(
@@ -330,24 +340,24 @@ struct Named {
 }
 
 async fn cancel(
-    State(service): State<Service>,
+    State(trino): State<Arc<Trino>>,
     user: User,
     Path(Named { id }): Path<Named>,
 ) -> Result<StatusCode, ApiError> {
-    match service.cancel(&user, &id).await {
+    match trino.service.queries.cancel(&user, &id).await {
         Err(error)
-            if error.code == ErrorCode::NotFound && statement::find_held(&service, &user, &id).await?.is_some() =>
+            if error.code == ErrorCode::NotFound && statement::find_held(&trino, &user, &id).await?.is_some() =>
         {
-            let fate = withdraw(&service, &user, &id, not_started()).await?;
-            answer_to_withdrawal(fate, &service, &user, &id).await
+            let fate = withdraw(&trino, &user, &id, not_started()).await?;
+            answer_to_withdrawal(fate, &trino, &user, &id).await
         }
         status => answer_to_cancel(&status?),
     }
 }
 
 /// The client has had the whole result, so it knows what became of a write.
-async fn close(State(service): State<Service>, user: User, Path(id): Path<QueryId>) -> Result<StatusCode, ApiError> {
-    service.cancel(&user, &id).await?;
+async fn close(State(trino): State<Arc<Trino>>, user: User, Path(id): Path<QueryId>) -> Result<StatusCode, ApiError> {
+    trino.service.queries.cancel(&user, &id).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -362,23 +372,23 @@ fn too_late() -> ApiError {
 }
 
 async fn cancel_held(
-    service: State<Service>,
+    trino: State<Arc<Trino>>,
     session: Session,
     Path(id): Path<QueryId>,
 ) -> Result<StatusCode, ApiError> {
     let user = session.sender.permitted()?;
-    let fate = withdraw(&service, user, &id, not_started()).await?;
-    answer_to_withdrawal(if_sent_on(session.timeline, fate, &service)?, &service, user, &id).await
+    let fate = withdraw(&trino, user, &id, not_started()).await?;
+    answer_to_withdrawal(if_sent_on(session.timeline, fate, &trino)?, &trino, user, &id).await
 }
 
 async fn answer_to_withdrawal(
     fate: Fate,
-    service: &Service,
+    trino: &Arc<Trino>,
     user: &User,
     id: &QueryId,
 ) -> Result<StatusCode, ApiError> {
     match fate {
-        Fate::Accepted(_) => answer_to_cancel(&service.cancel(user, id).await?),
+        Fate::Accepted(_) => answer_to_cancel(&trino.service.queries.cancel(user, id).await?),
         Fate::NeverStarts(error) if error.code != ErrorCode::CommitUnknown => Ok(StatusCode::NO_CONTENT),
         Fate::NeverStarts(_) | Fate::Unsettled => Err(too_late()),
     }

@@ -1,5 +1,7 @@
 //! The session, which the client keeps and sends in headers with each request.
 
+use std::sync::Arc;
+
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method};
@@ -11,7 +13,7 @@ use holdfast_sql::statement::properties::{self, Ignored};
 use holdfast_sql::statement::session::TIME_ZONE;
 use url::form_urlencoded;
 
-use super::{Service, prepared, transaction};
+use super::{Trino, prepared, transaction};
 use crate::access::VisibleTables;
 use crate::http::BaseUrl;
 use crate::limits::is_limit;
@@ -36,12 +38,12 @@ pub struct Session {
     headers: HeaderMap,
 }
 
-impl FromRequestParts<Service> for Session {
+impl FromRequestParts<Arc<Trino>> for Session {
     type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, service: &Service) -> Result<Self, ApiError> {
-        let sender = Sender::from_request_parts(parts, service).await?;
-        let BaseUrl(base_url) = BaseUrl::from_request_parts(parts, service).await?;
+    async fn from_request_parts(parts: &mut Parts, trino: &Arc<Trino>) -> Result<Self, ApiError> {
+        let sender = Sender::from_request_parts(parts, trino).await?;
+        let BaseUrl(base_url) = BaseUrl::from_request_parts(parts, &trino.service).await?;
         let capabilities = parts.headers.get("x-trino-client-capabilities").and_then(|names| names.to_str().ok());
         let parameters = parts.uri.query().unwrap_or_default().split('&');
         let timeline = parameters.clone().find_map(|it| it.strip_prefix(TIMELINE)?.parse().ok()).map(Timeline);

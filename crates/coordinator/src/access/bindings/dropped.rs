@@ -15,7 +15,7 @@ impl Bindings<'_> {
     /// Once the drop is certain. If this is missed, the table's bindings only stay.
     pub async fn mark_dropped(self, name: &TableName, found: &Found) -> Result<(), QueryError> {
         let Some(table) = found.lasting_id().await.filter(|_| self.rules.restrict_tables()) else { return Ok(()) };
-        let (name, dropped_at_us) = (self.least_twin(name), Some(self.service.ledger.clock().now_us()));
+        let (name, dropped_at_us) = (self.least_twin(name), Some(self.node.ledger.clock().now_us()));
         match self.stored(&table).await?.into_iter().find(|it| it.name == name) {
             Some(binding) => self.store(&Binding { dropped_at_us, ..binding }, false).await,
             None => Ok(()),
@@ -24,7 +24,7 @@ impl Bindings<'_> {
 
     /// Deletes the bindings of dropped tables, once no next table needs them to be compared with.
     pub async fn forget_dropped(self) -> Result<(), QueryError> {
-        let ledger = &self.service.ledger;
+        let ledger = &self.node.ledger;
         let cutoff_us = ledger.clock().us_before(DROPPED_IS_KEPT);
         let marked = |bytes: &[u8]| decode::<Binding>(bytes).ok().and_then(|it| Some((it.dropped_at_us?, it.table)));
         let mut forgotten = Vec::new();
@@ -48,7 +48,7 @@ impl Bindings<'_> {
 
     async fn is_last_under_any_name(self, table: &str) -> Result<bool, QueryError> {
         for binding in self.stored(table).await? {
-            if self.service.ledger.table_bound_to(&key(&binding.name)).await?.is_some_and(|last| last == table) {
+            if self.node.ledger.table_bound_to(&key(&binding.name)).await?.is_some_and(|last| last == table) {
                 return Ok(true);
             }
         }

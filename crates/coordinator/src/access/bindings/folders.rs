@@ -36,7 +36,7 @@ type BoundFolders = Arc<[(Address, BoundFolder)]>;
 impl Bindings<'_> {
     /// No later read waits for a server. The survey has seen those of its tables that can be aliases.
     pub async fn of_alias(self, alias: &TableName) -> Result<Past, QueryError> {
-        match self.service.catalogs.get(&alias.catalog).is_some_and(|catalog| catalog.is_server()) {
+        match self.node.catalogs.get(&alias.catalog).is_some_and(|catalog| catalog.is_server()) {
             true => self.last_known(alias).await,
             false => self.look(alias, &[], Occasion::Use).await,
         }
@@ -51,7 +51,7 @@ impl Bindings<'_> {
         found: &Found,
         matters: Matters<'_>,
     ) -> Result<(Vec<Alias>, Vec<Source>), QueryError> {
-        let (catalogs, mut sources) = (&self.service.catalogs, Vec::new());
+        let (catalogs, mut sources) = (&self.node.catalogs, Vec::new());
         let own = match found.location.clone() {
             Some(location) => catalogs.aliases(name, location, matters).await?,
             None => Default::default(),
@@ -90,18 +90,18 @@ impl Bindings<'_> {
 
     /// If not, no table need be searched for imported files.
     pub fn may_have_sources(self, matters: Matters<'_>) -> bool {
-        let mut any_table = self.service.catalogs.iter().map(|(catalog, _)| Alias::any_in(catalog, false));
+        let mut any_table = self.node.catalogs.iter().map(|(catalog, _)| Alias::any_in(catalog, false));
         any_table.any(|alias| self.may_be_source(&alias) && matters(&alias))
     }
 
     async fn bound_folders(self) -> Result<BoundFolders, QueryError> {
         static BY_REVISION: LazyLock<Cache<String, BoundFolders>> =
             LazyLock::new(|| Cache::builder().max_capacity(2).eviction_policy(EvictionPolicy::lru()).build());
-        let Some(revision) = self.service.ledger.revision_of_folders().await? else { return Ok([].into()) };
+        let Some(revision) = self.node.ledger.revision_of_folders().await? else { return Ok([].into()) };
         if let Some(all) = BY_REVISION.get(&revision) {
             return Ok(all);
         }
-        let stored = self.service.ledger.bound_folders().await?;
+        let stored = self.node.ledger.bound_folders().await?;
         let all: Vec<BoundFolder> = stored.iter().map(|bytes| super::decode(bytes)).try_collect()?;
         let all: BoundFolders = all.into_iter().filter_map(|it| Some((Address::parse(&it.folder).ok()?, it))).collect();
         BY_REVISION.insert(revision, all.clone());
@@ -111,19 +111,19 @@ impl Bindings<'_> {
     /// `None` unless the table is a server's.
     pub(super) fn folder_of(self, name: &TableName, found: &Found) -> Option<String> {
         let (Location::Folder(folder) | Location::Iceberg(folder)) = found.location.as_ref()?;
-        self.service.catalogs.get(&name.catalog)?.is_server().then(|| folder.real().to_string())
+        self.node.catalogs.get(&name.catalog)?.is_server().then(|| folder.real().to_string())
     }
 
     pub(super) async fn bind_folder(self, binding: &Binding) -> Result<(), QueryError> {
         let Some(folder) = &binding.folder else { return Ok(()) };
         let bound = BoundFolder { folder: folder.clone(), table: binding.table.clone(), name: binding.name.clone() };
         let json = serde_json::to_vec(&bound).expect("it is plain data");
-        Ok(self.service.ledger.bind_folder(folder, Some(json.into())).await?)
+        Ok(self.node.ledger.bind_folder(folder, Some(json.into())).await?)
     }
 
     pub(super) async fn unbind_folders(self, tables: &[String]) -> Result<(), QueryError> {
         for (_, bound) in self.bound_folders().await?.iter().filter(|(_, bound)| tables.contains(&bound.table)) {
-            self.service.ledger.bind_folder(&bound.folder, None).await?;
+            self.node.ledger.bind_folder(&bound.folder, None).await?;
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::folders::Source;
 use super::rules::Rules;
-use crate::service::QueryService;
+use crate::context::NodeContext;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -113,14 +113,14 @@ pub enum Occasion {
 
 #[derive(Clone, Copy)]
 pub struct Bindings<'a> {
-    pub service: &'a QueryService,
+    pub node: &'a NodeContext,
     pub rules: &'a Rules,
 }
 
 impl Bindings<'_> {
     /// Binds whatever has the name now.
     pub async fn look(self, name: &TableName, aliases: &[TableName], occasion: Occasion) -> Result<Past, QueryError> {
-        let Some(catalog) = self.service.catalogs.get(&name.catalog).filter(|_| self.rules.restrict_tables()) else {
+        let Some(catalog) = self.node.catalogs.get(&name.catalog).filter(|_| self.rules.restrict_tables()) else {
             return Ok(Past::default());
         };
         let mut found = Found::default();
@@ -145,7 +145,7 @@ impl Bindings<'_> {
         if !self.rules.restrict_tables() {
             return Ok(Past::default());
         }
-        match self.service.ledger.table_bound_to(&key(&self.least_twin(name))).await? {
+        match self.node.ledger.table_bound_to(&key(&self.least_twin(name))).await? {
             Some(table) => self.of_table(name, &table).await,
             None => Ok(Past::default()),
         }
@@ -183,7 +183,7 @@ impl Bindings<'_> {
         if matches!(found.location, Some(Location::Folder(_))) && pinned.schema().fields().is_empty() {
             return self.last_known(name).await;
         }
-        let (ledger, own_name) = (&self.service.ledger, self.least_twin(name));
+        let (ledger, own_name) = (&self.node.ledger, self.least_twin(name));
         let table = found.lasting_id().await.unwrap_or_else(|| key(&own_name));
         let (last, stored) = ledger.name_and_bindings(&key(&own_name), &table).await?;
         let stored: Vec<Binding> = stored.iter().map(|bytes| decode(bytes)).try_collect()?;
@@ -272,21 +272,21 @@ impl Bindings<'_> {
     }
 
     async fn stored(self, table: &str) -> Result<Vec<Binding>, QueryError> {
-        self.service.ledger.bindings_of(table).await?.iter().map(|bytes| decode(bytes)).collect()
+        self.node.ledger.bindings_of(table).await?.iter().map(|bytes| decode(bytes)).collect()
     }
 
     async fn store(self, binding: &Binding, has_name: bool) -> Result<(), QueryError> {
         let json = serde_json::to_vec(binding).expect("a binding is plain data");
-        Ok(self.service.ledger.bind(&binding.table, &key(&binding.name), json.into(), has_name).await?)
+        Ok(self.node.ledger.bind(&binding.table, &key(&binding.name), json.into(), has_name).await?)
     }
 
     pub fn with_twins(self, name: TableName) -> Vec<TableName> {
-        self.service.catalogs.twins(&name).into_iter().map(|twin| twin.name).chain([name]).collect()
+        self.node.catalogs.twins(&name).into_iter().map(|twin| twin.name).chain([name]).collect()
     }
 
     /// A former name with its twins. If its catalog has gone, that was renamed to the one in which the table is `present`.
     fn as_named_now(self, [catalog, schema, table]: &[String; 3], present: &str) -> Vec<TableName> {
-        let catalog = if self.service.catalogs.get(catalog).is_some() { catalog } else { present };
+        let catalog = if self.node.catalogs.get(catalog).is_some() { catalog } else { present };
         self.with_twins(TableName::new(catalog, schema, table))
     }
 

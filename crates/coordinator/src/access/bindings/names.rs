@@ -23,7 +23,7 @@ impl Bindings<'_> {
         static HANGING: LazyLock<Cache<String, ()>> =
             LazyLock::new(|| Cache::builder().time_to_live(SPARE_A_HANGING_CATALOG).build());
         let ([name, schema, table], mut found) = (&binding.name, Found::default());
-        let Some(catalog) = self.service.catalogs.get(name) else { return Some(false) };
+        let Some(catalog) = self.node.catalogs.get(name) else { return Some(false) };
         if HANGING.contains_key(name) {
             return None;
         }

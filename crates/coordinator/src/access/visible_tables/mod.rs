@@ -21,15 +21,17 @@ use parking_lot::Mutex;
 use self::other_names::Sighting;
 use super::bindings::{Occasion, Past, Source, is_broken};
 use super::rules::{Right, Rights, Rules, Verdict};
+use crate::context::NodeContext;
 use crate::history::{self, History};
 use crate::planning::Seat;
-use crate::service::QueryService;
+use crate::service::Queries;
 
 /// At the pasts of the tables of one listing.
 const LOOKS_AT_ONCE: usize = 32;
 
 pub struct VisibleTables<'a> {
-    service: &'a QueryService,
+    node: &'a NodeContext,
+    queries: &'a Queries,
     /// Whose queries `system.runtime` shows, even through another user's view.
     reader: &'a User,
     /// One statement goes by one version of the file.
@@ -52,10 +54,11 @@ pub struct VisibleTables<'a> {
 }
 
 impl<'a> VisibleTables<'a> {
-    pub fn new(service: &'a QueryService, user: &'a User) -> Self {
-        let rules = service.access.borrow().clone();
+    pub fn new(queries: &'a Queries, user: &'a User) -> Self {
+        let rules = queries.node().access.rules();
         Self {
-            service,
+            node: queries.node(),
+            queries,
             reader: user,
             name: user.name.clone(),
             rights: rules.of(user),
@@ -91,14 +94,14 @@ impl<'a> VisibleTables<'a> {
 
     /// For a call to that catalog.
     fn reach(&self, catalog: &str) -> Result<&'a Catalogs, QueryError> {
-        if let Some(seat) = self.seat.filter(|_| self.service.catalogs.get(catalog).is_some()) {
+        if let Some(seat) = self.seat.filter(|_| self.node.catalogs.get(catalog).is_some()) {
             seat.reach(catalog)?;
         }
-        Ok(&self.service.catalogs)
+        Ok(&self.node.catalogs)
     }
 
     fn shows_table(&self, name: &TableName, aliases: &[Alias]) -> bool {
-        self.rights.shows_table(name, &[&self.service.catalogs.twins(name), aliases].concat())
+        self.rights.shows_table(name, &[&self.node.catalogs.twins(name), aliases].concat())
     }
 
     /// Leaves out what the rules for a former name close.
@@ -139,7 +142,7 @@ impl<'a> VisibleTables<'a> {
 
     /// Whether no other spelling of the name could come under another rule.
     fn is_sure(&self, name: &TableName) -> bool {
-        let mut catalogs = self.service.catalogs.twins(name).into_iter().map(|twin| twin.name.catalog);
+        let mut catalogs = self.node.catalogs.twins(name).into_iter().map(|twin| twin.name.catalog);
         is_plain(&name.schema) && is_plain(&name.table)
             || self.rights.are_the_same_throughout(&name.catalog)
                 && catalogs.all(|catalog| self.rights.are_the_same_throughout(&catalog))
@@ -194,7 +197,7 @@ fn is_plain(name: &str) -> bool {
 #[async_trait]
 impl Tables for VisibleTables<'_> {
     fn catalogs(&self) -> Vec<CatalogEntry> {
-        self.service.catalogs.catalogs().into_iter().filter(|entry| self.rights.shows_catalog(&entry.name)).collect()
+        self.node.catalogs.catalogs().into_iter().filter(|entry| self.rights.shows_catalog(&entry.name)).collect()
     }
 
     async fn schemas(&self, catalog: &str) -> Result<Vec<String>, QueryError> {
@@ -205,7 +208,7 @@ impl Tables for VisibleTables<'_> {
         names.retain(|schema| {
             let any = TableName::new(catalog, schema, "");
             let is_closed = |twin: &Alias| self.rights.closes_schema(&any, &twin.name);
-            self.rights.shows_schema(catalog, schema) && !self.service.catalogs.twins(&any).iter().any(is_closed)
+            self.rights.shows_schema(catalog, schema) && !self.node.catalogs.twins(&any).iter().any(is_closed)
         });
         Ok(names)
     }
@@ -237,7 +240,7 @@ impl Tables for VisibleTables<'_> {
     }
 
     async fn plan_write(&self, name: &TableName, request: Request) -> Result<Box<dyn WritePlan>, QueryError> {
-        let least = self.service.settings.least_orphan_age_seconds;
+        let least = self.node.settings.least_orphan_age_seconds;
         if matches!(request, Request::Execute(Procedure::RemoveOrphanFiles { retention }) if retention.as_secs() < least)
         {
             let why = "another engine may yet commit younger files (--least-orphan-age-seconds)";
@@ -313,7 +316,7 @@ impl Tables for VisibleTables<'_> {
     async fn find_aliases(&self, table: &TableName) -> Result<(), QueryError> {
         let matters = |alias: &Alias| self.rights.may_lose(Right::Write, table, alias);
         self.add_aliases(table, self.reach(&table.catalog)?.aliases_by_name(table, &matters).await?);
-        if let Some(catalog) = self.service.catalogs.get(&table.catalog)
+        if let Some(catalog) = self.node.catalogs.get(&table.catalog)
             && self.bindings().may_have_sources(&matters)
         {
             // A table that cannot be read shows no imported row, and may yet be dropped.
@@ -400,7 +403,7 @@ impl Tables for VisibleTables<'_> {
             };
         match target {
             WriteTarget::Schema { catalog, schema }
-                if !self.rights.may_write_schema(name, &self.service.catalogs.twins(name)) =>
+                if !self.rights.may_write_schema(name, &self.node.catalogs.twins(name)) =>
             {
                 Err(self.denied(format_args!("write the schema {catalog}.{schema}")))
             }
@@ -436,7 +439,7 @@ impl Tables for VisibleTables<'_> {
         let Definer { owner, and_user } = definer;
         let (owner, rights) = match owner.as_deref() {
             Some(owner) if owner == self.reader.name => (owner, self.rules.of(self.reader)),
-            Some(owner) => (owner, self.rules.of(&self.service.directory.user(owner))),
+            Some(owner) => (owner, self.rules.of(&self.node.access.directory().user(owner))),
             None => ("the access rules", Rights::all()),
         };
         let (name, rights) = match rights {
@@ -473,10 +476,10 @@ impl Tables for VisibleTables<'_> {
     }
 
     async fn all_history(&self) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
-        History(self.service.store.clone()).pin(&self.service.settings.store).await.map(Some)
+        History(self.node.store.clone()).pin(&self.node.settings.store).await.map(Some)
     }
 
     async fn runtime_table(&self, name: &str) -> Result<Option<RecordBatch>, QueryError> {
-        self.service.runtime_table(self.reader, name).await
+        self.queries.runtime_table(self.reader, name).await
     }
 }

@@ -18,7 +18,7 @@ pub(super) struct Sighting {
 impl VisibleTables<'_> {
     /// Those that are known so far.
     fn aliases_of(&self, name: &TableName) -> Vec<Alias> {
-        let mut aliases = self.service.catalogs.twins(name);
+        let mut aliases = self.node.catalogs.twins(name);
         aliases.extend(self.aliases.lock().get(name).into_iter().flatten().cloned());
         aliases
     }
@@ -47,7 +47,7 @@ impl VisibleTables<'_> {
     }
 
     pub(super) fn bindings(&self) -> Bindings<'_> {
-        Bindings { service: self.service, rules: &self.rules }
+        Bindings { node: self.node, rules: &self.rules }
     }
 
     fn other_names(&self, name: &TableName) -> Vec<TableName> {

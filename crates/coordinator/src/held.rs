@@ -1,3 +1,5 @@
+//! Statements that are held in the store, for clients that cannot choose a query's id, as Trino's cannot.
+//!
 //! A statement that writes waits in the store until its client asks for the first link. So does a read whose
 //! planning would outlast the client's patience.
 //!
@@ -14,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use holdfast_ledger::{Clock, Ledger};
+use holdfast_ledger::{Clock, Found, Ledger};
 use holdfast_net::clock::wall_us;
 use holdfast_protocol::{ErrorCode, Origin, QueryError, QueryId, Timeline, keys};
 use holdfast_sql::statement::session::writes;
@@ -24,9 +26,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::Statement;
+use crate::context::NodeContext;
 use crate::history::Rights;
 use crate::leftovers::unavailable;
-use crate::service::Submission;
+use crate::service::{Submission, will_pass};
 
 type Result<T> = std::result::Result<T, QueryError>;
 
@@ -97,9 +100,13 @@ impl Withdrawal {
 /// Says that a statement may yet be accepted.
 pub struct Mark(Path);
 
-pub struct HeldWrites(pub Arc<dyn ObjectStore>, pub Ledger);
+pub struct HeldWrites(Arc<dyn ObjectStore>, Ledger);
 
 impl HeldWrites {
+    pub fn of(node: &NodeContext) -> Self {
+        Self(node.store.clone(), node.ledger.clone())
+    }
+
     pub async fn keep(&self, id: &QueryId, kept: &Kept) -> Result<()> {
         self.0.put(&keys::statement(id).into(), kept.encode().into()).await.map(drop).map_err(unavailable)
     }
@@ -192,4 +199,40 @@ impl HeldWrites {
             Err(error) => Err(unavailable(error)),
         }
     }
+}
+
+/// The ledger's clock, which has not been read until the ledger is paired.
+pub fn clock(node: &NodeContext) -> Result<&Clock> {
+    node.ledger.pairing()?;
+    Ok(node.ledger.clock())
+}
+
+/// Whether the collector may remove this old object of a statement. One that never became a query gets its line in the
+/// audit log first. If it has a line already, that is the one that is read.
+pub async fn release(node: &NodeContext, id: &QueryId, key: &Path) -> Result<bool> {
+    let held = HeldWrites::of(node);
+    if key.as_ref() == keys::withdrawal_of_statement(id) {
+        return match held.needs_withdrawal(id, clock(node)?).await {
+            Err(error) if will_pass(&error) => Err(error),
+            is_needed => Ok(is_needed != Ok(true)),
+        };
+    }
+    let Found::Nothing = node.logs.read(id).await? else { return Ok(true) };
+    let (statement, error) = match held.read(id).await {
+        Ok(Some(Kept::Waiting(statement))) => {
+            held.abandon(id, &statement, &not_started(), clock(node)?).await?;
+            (statement, not_started())
+        }
+        Ok(Some(Kept::Withdrawn { statement, error })) => (statement, error),
+        Err(error) if will_pass(&error) => return Err(error),
+        Ok(None) | Err(_) => return Ok(true),
+    };
+    node.audit.abandoned(statement.for_audit(id), &error).await.map(|()| true).map_err(unavailable)
+}
+
+pub fn not_started() -> QueryError {
+    QueryError::new(
+        ErrorCode::Cancelled,
+        "the statement was cancelled before it started, or not started within an hour",
+    )
 }

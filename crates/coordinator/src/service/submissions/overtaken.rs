@@ -9,14 +9,14 @@ use holdfast_catalog::{Deletion, Intent};
 use holdfast_protocol::{Acceptance, ErrorCode, QueryError};
 
 use super::plan::Planned;
-use super::{QueryService, Request};
+use super::{Request, Submissions};
 use crate::being_planned::Listed;
 use crate::in_use::WAIT_BEFORE_DELETING;
 use crate::membership::{BRIEFLY, calls};
 
 const MOST_PLANS: usize = 3;
 
-impl QueryService {
+impl Submissions {
     /// A plan whose snapshots no deletion takes while `listed` lasts.
     pub(super) async fn plan_and_hold(
         self: &Arc<Self>,
@@ -54,13 +54,13 @@ impl QueryService {
         if within < WAIT_BEFORE_DELETING / 2 {
             return Some(false);
         }
-        if self.being_planned.silences.had_one(within) {
+        if self.node.being_planned.silences.had_one(within) {
             return Some(true);
         }
-        let (members, question) = (self.membership.members(), (self.id, within + BRIEFLY));
+        let (members, question) = (self.node.membership.members(), (self.node.id, within + BRIEFLY));
         let ask =
-            |peer| tokio::time::timeout(BRIEFLY, self.membership.call::<bool>(peer, calls::GAVE_UP_ON, &question));
-        let asked = Vec::from_iter(members.iter().filter(|it| it.id != self.id).map(|it| ask(it.id)));
+            |peer| tokio::time::timeout(BRIEFLY, self.node.membership.call::<bool>(peer, calls::GAVE_UP_ON, &question));
+        let asked = Vec::from_iter(members.iter().filter(|it| it.id != self.node.id).map(|it| ask(it.id)));
         let answers = Vec::from_iter(join_all(asked).await.into_iter().map(|answer| answer.ok().flatten()));
         if answers.contains(&Some(true)) { Some(true) } else { (!answers.contains(&None)).then_some(false) }
     }

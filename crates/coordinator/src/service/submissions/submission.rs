@@ -8,7 +8,8 @@ use holdfast_net::User;
 use holdfast_protocol::{Class, ErrorCode, Origin, QueryContext, QueryError, QueryId, QueryLog};
 use serde::{Deserialize, Serialize};
 
-use super::{QueryService, Status};
+use super::Status;
+use crate::access::AccessControl;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -79,11 +80,11 @@ pub struct Request {
 }
 
 impl Request {
-    pub(super) fn is_repeat_of(&self, service: &QueryService, log: &QueryLog) -> bool {
+    pub(super) fn is_repeat_of(&self, access: &AccessControl, log: &QueryLog) -> bool {
         let (accepted, sql) = (&log.acceptance, &self.submission.sql);
         let QueryContext { user, catalog, schema, time_zone, .. } = &*accepted.context;
         *user == self.user.name
-            && service.may_read(&self.user, log)
+            && access.may_read(&self.user, log)
             && self.submission.session().is_ok_and(|session| session.each_ref() == [catalog, schema, time_zone])
             && (accepted.sql == *sql || accepted.sql == abridge(sql))
     }

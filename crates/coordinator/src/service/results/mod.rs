@@ -1,4 +1,6 @@
-//! Waiting for a page, and acknowledging one.
+//! The pages of results: waiting for one, reading it, and acknowledging it.
+
+mod page_reader;
 
 use std::ops::Deref;
 use std::pin::pin;
@@ -13,7 +15,10 @@ use holdfast_shuffle::Page;
 use object_store::ObjectStoreExt;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{QueryService, record_lost};
+pub use self::page_reader::PageReader;
+use super::{Queries, record_lost};
+use crate::confirmed::Confirmed;
+use crate::context::NodeContext;
 use crate::membership::calls;
 
 /// The owner that a waiter waits on may have been replaced, so it must vouch for itself this often.
@@ -51,10 +56,31 @@ impl Deref for HeldLog {
     }
 }
 
-impl QueryService {
-    /// Like [`Self::log`]. A live query's log is free here: `--live-query-memory` bounds those.
+pub struct Results {
+    node: Arc<NodeContext>,
+    queries: Arc<Queries>,
+    pages: Arc<PageReader>,
+    confirmed: Arc<Confirmed>,
+}
+
+impl Results {
+    pub fn new(
+        node: Arc<NodeContext>,
+        queries: Arc<Queries>,
+        pages: Arc<PageReader>,
+        confirmed: Arc<Confirmed>,
+    ) -> Self {
+        Self { node, queries, pages, confirmed }
+    }
+
+    /// Reads pages without a look at rights or limits, for a caller that holds their query's log.
+    pub fn reader(&self) -> &Arc<PageReader> {
+        &self.pages
+    }
+
+    /// Like [`Queries::log`]. A live query's log is free here: `--live-query-memory` bounds those.
     pub async fn hold_log(&self, user: &User, query: &QueryId) -> Result<HeldLog, QueryError> {
-        let log = self.log(user, query).await?;
+        let log = self.queries.log(user, query).await?;
         if log.ending.is_none() {
             return Ok(HeldLog { log, _charge: None });
         }
@@ -63,7 +89,7 @@ impl QueryService {
             Some(charge) => (charge?, log),
             None => {
                 drop(log);
-                (charging.await?, self.log(user, query).await?)
+                (charging.await?, self.queries.log(user, query).await?)
             }
         };
         Ok(HeldLog { log, _charge: Some(Arc::new(charge)) })
@@ -101,7 +127,7 @@ impl QueryService {
                 }
                 PageLookup::Never => return Ok(log.error().map_or(PageReply::NotYet, PageReply::Never)),
                 PageLookup::PastTheEnd => return Err(out_of_range(&log, number)),
-                PageLookup::NotYet if Instant::now() >= deadline || self.closing.is_cancelled() => {
+                PageLookup::NotYet if Instant::now() >= deadline || self.node.lifecycle.closing().is_cancelled() => {
                     self.tell_owner_of_reader(&log, number).await;
                     return Ok(PageReply::NotYet);
                 }
@@ -110,7 +136,7 @@ impl QueryService {
                     continue;
                 }
             };
-            self.metrics.page_served(&page);
+            self.node.metrics.page_served(&page);
             self.tell_owner_of_reader(&log, number).await;
             return Ok(PageReply::Ready(NumberedPage { number, last, page, log }, charge));
         }
@@ -122,15 +148,15 @@ impl QueryService {
     /// have cancelled the query. So it serves only a protocol in which "ask again" promises nothing. A deposed owner stops
     /// vouching within 1.5 s, and the ledger is still read every few polls, in case the owner's cache has missed a record.
     pub async fn owner_has_no_news(&self, user: &User, query: &QueryId, page: u64) -> bool {
-        let Some(log) = self.cached(user, query) else { return false };
-        if log.page(page) != PageLookup::NotYet || !self.logs.was_read_lately(query) {
+        let Some(log) = self.queries.cached(user, query) else { return false };
+        if log.page(page) != PageLookup::NotYet || !self.node.logs.was_read_lately(query) {
             return false;
         }
-        self.closing.run_until_cancelled(self.owner_vouches(&log, page)).await == Some(Some(true))
+        self.node.lifecycle.closing().run_until_cancelled(self.owner_vouches(&log, page)).await == Some(Some(true))
     }
 
     fn has_failed_otherwise(&self, user: &User, query: &QueryId, page: u64) -> bool {
-        self.cached(user, query).is_some_and(|log| {
+        self.queries.cached(user, query).is_some_and(|log| {
             log.page(page) == PageLookup::Never && log.error().is_some_and(|it| it.code != ErrorCode::OutputLost)
         })
     }
@@ -140,9 +166,9 @@ impl QueryService {
         let (owner, query) = (log.owner, log.id.clone());
         match owner {
             _ if log.ending.is_some() => {}
-            _ if owner == self.id => self.driver.reader_at(query, page).await,
+            _ if owner == self.node.id => self.node.driver.reader_at(query, page).await,
             _ => {
-                let (membership, driver) = (self.membership.clone(), self.driver.clone());
+                let (membership, driver) = (self.node.membership.clone(), self.node.driver.clone());
                 tokio::spawn(async move {
                     if membership.tell_of_reader(owner, &query, page).await.is_none() {
                         driver.reader_at(query, page).await;
@@ -155,8 +181,8 @@ impl QueryService {
     /// The owner hears of each record first, so while its log keeps growing it need not ask the ledger.
     async fn follow_own_log(&self, user: &User, query: &QueryId, number: u64, deadline: Instant) {
         let mut seen = 0;
-        while let Some(log) = self.cached(user, query)
-            && log.owner == self.id
+        while let Some(log) = self.queries.cached(user, query)
+            && log.owner == self.node.id
             && log.next_position > seen
             && log.page(number) == PageLookup::NotYet
         {
@@ -170,7 +196,7 @@ impl QueryService {
             let charge = self.pages.charge(user, log, number).await?;
             Ok((self.pages.read(log, number).await?, charge))
         };
-        let has_store = async || self.store.head(&PAIRING.into()).await.is_ok();
+        let has_store = async || self.node.store.head(&PAIRING.into()).await.is_ok();
         let (mut page, mut is_lost) = (read().await, false);
         // It may have been damaged on its way here, or all of the store may be missing from this machine.
         let is_missed = |page: &Result<_, QueryError>| page.as_ref().is_err_and(|it| it.code == ErrorCode::OutputLost);
@@ -180,10 +206,10 @@ impl QueryService {
         }
         if let Err(error) = &page {
             // The collector may have been there first, and then the query's expiry is the better answer.
-            let reading = self.read(user, &log.id).await?;
+            let reading = self.queries.read(user, &log.id).await?;
             // A page is never made again, so the result cannot be whole. But a reader who has had this one can carry on.
             if is_lost && reading.acknowledged < Some(number) {
-                self.end_for_owner(user, reading, Outcome::Failed(error.clone())).await?;
+                self.queries.end_for_owner(user, reading, Outcome::Failed(error.clone())).await?;
             }
         }
         page
@@ -204,19 +230,19 @@ impl QueryService {
         };
         let either = async {
             tokio::select! {
-                () = self.logs.grown(&log.id, log.next_position) => {}
+                () = self.node.logs.grown(&log.id, log.next_position) => {}
                 () = quiet => {}
             }
         };
-        self.closing.run_until_cancelled(timeout_at(deadline, either)).await;
+        self.node.lifecycle.closing().run_until_cancelled(timeout_at(deadline, either)).await;
     }
 
     /// The owner's answer to [`Self::stays_as_it_is`], if it gives one.
     async fn owner_vouches(&self, log: &QueryLog, page: u64) -> Option<bool> {
         let asking = async {
-            match log.owner == self.id {
+            match log.owner == self.node.id {
                 true => Some(self.stays_as_it_is(&log.id, log.next_position, page).await),
-                false => self.membership.call(log.owner, calls::WAIT, &(&log.id, log.next_position, page)).await,
+                false => self.node.membership.call(log.owner, calls::WAIT, &(&log.id, log.next_position, page)).await,
             }
         };
         // A little longer than the owner waits, so that the connection to it is kept.
@@ -225,19 +251,19 @@ impl QueryService {
 
     /// Waits a while. True if the log has not grown beyond `length` and the query is still this node's.
     pub async fn stays_as_it_is(&self, query: &QueryId, length: u32, awaited_page: u64) -> bool {
-        self.driver.reader_at(query.clone(), awaited_page).await;
-        timeout(LONGEST_WAIT, self.logs.grown(query, length)).await.is_err() && self.confirmed.contains(query)
+        self.node.driver.reader_at(query.clone(), awaited_page).await;
+        timeout(LONGEST_WAIT, self.node.logs.grown(query, length)).await.is_err() && self.confirmed.contains(query)
     }
 
     /// Returns the mark, which may be higher than `page`.
     pub async fn acknowledge(&self, user: &User, query: &QueryId, page: u64) -> Result<u64, QueryError> {
-        let log = self.log(user, query).await?;
+        let log = self.queries.log(user, query).await?;
         if page >= log.published_pages() {
             return Err(out_of_range(&log, page));
         }
         drop(log);
-        self.ledger.acknowledge(query, page).await?;
-        Ok(self.read(user, query).await?.acknowledged.unwrap_or(page))
+        self.node.ledger.acknowledge(query, page).await?;
+        Ok(self.queries.read(user, query).await?.acknowledged.unwrap_or(page))
     }
 }
 

@@ -7,7 +7,7 @@ use holdfast_planner::Fleet;
 use holdfast_protocol::{Class, ErrorCode, QueryError};
 use holdfast_scheduler::owner::{Refusal, Shape};
 
-use super::{QueryService, Request};
+use super::{Request, Submissions};
 
 pub(super) const SHARE_IS_FULL: &str =
     "your queries fill your share of the ledger (--user-ledger-bytes) until some end and move to the store";
@@ -26,26 +26,26 @@ pub(super) fn check_rights_are_current() -> Result<(), QueryError> {
     })
 }
 
-impl QueryService {
+impl Submissions {
     /// The fleet to plan the query for, unless it is refused.
     pub(super) async fn admit(&self, request: &Request) -> Result<Fleet, QueryError> {
         // Until then the ledger's clock has not been read.
-        self.ledger.pairing()?;
+        self.node.ledger.pairing()?;
         check_rights_are_current()?;
-        if self.ledger.is_behind() {
+        if self.node.ledger.is_behind() {
             return Err(QueryError::new(ErrorCode::Overloaded, "the ledger is behind; try again shortly"));
         }
-        if !self.quota.has_room(&request.user.name) {
+        if !self.node.quota.has_room(&request.user.name) {
             return Err(QueryError::new(ErrorCode::Overloaded, SHARE_IS_FULL));
         }
         let (user, shape) = (request.user.name.clone(), Shape::new(&request.user.name, &request.submission.sql));
-        self.driver.admit(request.submission.class.unwrap_or_default(), user, shape).await.map_err(refused)
+        self.node.driver.admit(request.submission.class.unwrap_or_default(), user, shape).await.map_err(refused)
     }
 
     /// When a submission that was refused for load is worth sending again.
     pub async fn retry_after(&self, user: &User, class: Class, shape: Shape) -> Option<Duration> {
         let user = user.name.clone();
-        match self.driver.inspect(move |it, _| it.refusal(class, &user, shape)).await? {
+        match self.node.driver.inspect(move |it, _| it.refusal(class, &user, shape)).await? {
             Refusal::Backlog { retry_after, .. } => Some(retry_after),
             Refusal::QueueFull => None,
         }

@@ -18,7 +18,7 @@ use holdfast_scheduler::owner::NodeState;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::QueryService;
+use super::Recovery;
 use crate::membership::{Member, calls};
 
 /// A cancel must stop the work while a catalog is down.
@@ -36,7 +36,7 @@ pub struct Inherited {
 }
 
 /// An inherited write whose catalog cannot be asked whether it has it.
-pub(super) struct Untold {
+pub struct Untold {
     pub cause: QueryError,
     /// Whether another history is known to have got as far as its commit.
     pub has_begun: bool,
@@ -60,17 +60,17 @@ impl Inherited {
     }
 }
 
-impl QueryService {
+impl Recovery {
     /// Asks each peer, in the background, which queries it has inherited. It vouches for all others.
     pub fn ask_peers_about_inherited(self: &Arc<Self>) {
-        for peer in self.membership.active_peers() {
-            self.commits.inherited.awaited_peers.lock().insert(peer.id);
-            let (service, mut pauses) = (self.clone(), BACKOFF.pauses());
+        for peer in self.node.membership.active_peers() {
+            self.node.commits.inherited.awaited_peers.lock().insert(peer.id);
+            let (recovery, mut pauses) = (self.clone(), BACKOFF.pauses());
             tokio::spawn(async move {
                 let is_alive = |member: &Member| member.id == peer.id && member.state != NodeState::Gone;
-                while service.membership.members().iter().any(is_alive) {
-                    match service.membership.call(peer.id, calls::INHERITED, &service.id).await {
-                        Some(Some(queries)) => return service.commits.inherited.intersect(peer.id, &queries),
+                while recovery.node.membership.members().iter().any(is_alive) {
+                    match recovery.node.membership.call(peer.id, calls::INHERITED, &recovery.node.id).await {
+                        Some(Some(queries)) => return recovery.node.commits.inherited.intersect(peer.id, &queries),
                         _ => sleep(pauses.draw()).await,
                     }
                 }
@@ -80,32 +80,32 @@ impl QueryService {
 
     /// Answers that question. A coordinator of a copy of this cluster is told nothing, since it has other logs.
     pub async fn inherited_for_peer(&self, peer: NodeId) -> Option<HashSet<QueryId>> {
-        if self.shares_ledger_with(peer).await { self.commits.inherited.queries.lock().clone() } else { None }
+        if self.node.shares_ledger_with(peer).await { self.node.commits.inherited.queries.lock().clone() } else { None }
     }
 
     /// Whether a peer that may vouch for inherited queries is alive, by its heartbeat, and has not answered.
     fn awaits_live_peer(&self) -> bool {
-        let (peers, awaited) = (self.membership.members(), self.commits.inherited.awaited_peers.lock());
+        let (peers, awaited) = (self.node.membership.members(), self.node.commits.inherited.awaited_peers.lock());
         peers.iter().any(|peer| peer.state != NodeState::Gone && awaited.contains(&peer.id))
     }
 
     /// For a cancel: the entries that end the write otherwise, because of what another history of its log has done.
-    pub(super) async fn ending_by_another_history(
+    pub async fn ending_by_another_history(
         &self,
         log: &QueryLog,
         has_owner: bool,
     ) -> Result<Option<Vec<Entry>>, Untold> {
-        if !self.commits.inherited.may_contain(&log.id) {
+        if !self.node.commits.inherited.may_contain(&log.id) {
             return Ok(None);
         }
-        let has_begun = match tokio::time::timeout(BRIEF_LOOK, self.commits.has_begun(log)).await.ok().flatten() {
+        let has_begun = match tokio::time::timeout(BRIEF_LOOK, self.node.commits.has_begun(log)).await.ok().flatten() {
             Some(false) => return Ok(None),
             // Its owner has asked the catalog already, but this may be a clone whose original has made it since.
             None if has_owner => return Ok(self.completion_in_warehouse(log).await),
             known => known.is_some(),
         };
         let completion = self.completion_while_orphaned(log).await.map_err(|cause| Untold { cause, has_begun })?;
-        let is_in_doubt = has_begun && self.commits.inherited.may_contain(&log.id);
+        let is_in_doubt = has_begun && self.node.commits.inherited.may_contain(&log.id);
         Ok(completion.or_else(|| is_in_doubt.then(|| self.ending_while_another_commits(log))))
     }
 
@@ -113,30 +113,30 @@ impl QueryService {
     pub async fn ending_of_orphan(&self, log: &QueryLog, patience: Duration) -> Result<Option<Vec<Entry>>, QueryError> {
         let Some(change) = log.acceptance.change.as_ref().filter(|_| log.can_be_cancelled()) else { return Ok(None) };
         let completion = self.completion_from_catalog(log, patience).await?;
-        if completion.is_some() || !self.ledger.is_cancel_requested(&log.id, &change.token).await? {
+        if completion.is_some() || !self.node.ledger.is_cancel_requested(&log.id, &change.token).await? {
             return Ok(completion);
         }
-        Ok(Some(match self.commits.has_begun(log).await {
+        Ok(Some(match self.node.commits.has_begun(log).await {
             Some(true) => self.ending_while_another_commits(log),
-            _ => vec![Entry::Ended(self.ending(log, Outcome::Cancelled))],
+            _ => vec![Entry::Ended(self.node.ending(log, Outcome::Cancelled))],
         }))
     }
 
     fn ending_while_another_commits(&self, log: &QueryLog) -> Vec<Entry> {
         let message = "the write is stopped here, but a copy of this cluster, or this one before a restore, has begun to \
                        commit it; only its table can tell whether it took effect";
-        vec![Entry::Ended(self.ending(log, Outcome::Failed(QueryError::new(ErrorCode::CommitUnknown, message))))]
+        vec![Entry::Ended(self.node.ending(log, Outcome::Failed(QueryError::new(ErrorCode::CommitUnknown, message))))]
     }
 
     /// The entries that complete the write, if a warehouse has it. No cancel of a running write waits for a server.
     async fn completion_in_warehouse(&self, log: &QueryLog) -> Option<Vec<Entry>> {
         let count_if_made = async {
-            let intent = self.commits.intent(&log.id, log.acceptance.change.as_ref()?).await.ok()??;
-            self.catalogs.get(&intent.catalog).filter(|catalog| !catalog.is_server())?;
-            self.commits.find(log).await.ok()?
+            let intent = self.node.commits.intent(&log.id, log.acceptance.change.as_ref()?).await.ok()??;
+            self.node.catalogs.get(&intent.catalog).filter(|catalog| !catalog.is_server())?;
+            self.node.commits.find(log).await.ok()?
         };
         let count = tokio::time::timeout(BRIEF_LOOK, count_if_made).await.ok()??;
-        Some(vec![Entry::Published(vec![count]), Entry::Ended(self.ending(log, Outcome::Complete))])
+        Some(vec![Entry::Published(vec![count]), Entry::Ended(self.node.ending(log, Outcome::Complete))])
     }
 
     /// Asks the catalog, until the log moves on: whoever takes the write over has asked already, and would go on to
@@ -146,8 +146,8 @@ impl QueryService {
         let moves_on = async {
             loop {
                 sleep(POLL_INTERVAL).await;
-                if !self.commits.inherited.may_contain(&log.id)
-                    || self.logs.read_at_least_outline(&log.id).await.is_ok_and(has_grown)
+                if !self.node.commits.inherited.may_contain(&log.id)
+                    || self.node.logs.read_at_least_outline(&log.id).await.is_ok_and(has_grown)
                 {
                     return Ok(None);
                 }
@@ -177,24 +177,24 @@ impl QueryService {
         log: &QueryLog,
         patience: Duration,
     ) -> Result<Option<Vec<Entry>>, QueryError> {
-        if !log.can_be_cancelled() || !self.commits.inherited.may_contain(&log.id) {
+        if !log.can_be_cancelled() || !self.node.commits.inherited.may_contain(&log.id) {
             return Ok(None);
         }
         let silent = |_| QueryError::new(ErrorCode::CatalogUnavailable, "it did not answer");
-        let found = match tokio::time::timeout(patience, self.commits.find(log)).await.map_err(silent).flatten() {
+        let found = match tokio::time::timeout(patience, self.node.commits.find(log)).await.map_err(silent).flatten() {
             // A peer has vouched for the log meanwhile.
-            Err(_) if !self.commits.inherited.may_contain(&log.id) => None,
+            Err(_) if !self.node.commits.inherited.may_contain(&log.id) => None,
             Err(error) if error.code == ErrorCode::CommitUnknown && self.awaits_live_peer() => {
                 return Err(ask_elsewhere());
             }
             Err(error) if error.code == ErrorCode::CommitUnknown => {
-                return Ok(Some(vec![Entry::Ended(self.ending(log, Outcome::Failed(error)))]));
+                return Ok(Some(vec![Entry::Ended(self.node.ending(log, Outcome::Failed(error)))]));
             }
             found => found?,
         };
         Ok(found.map(|count| {
             tracing::warn!(query = %log.id, "the catalog has this write already, so the ledger was restored or copied");
-            vec![Entry::Published(vec![count]), Entry::Ended(self.ending(log, Outcome::Complete))]
+            vec![Entry::Published(vec![count]), Entry::Ended(self.node.ending(log, Outcome::Complete))]
         }))
     }
 
@@ -204,7 +204,7 @@ impl QueryService {
             "the write has lost its coordinator, and its catalog cannot be asked whether it took effect: {}",
             cause.message
         );
-        vec![Entry::Ended(self.ending(log, Outcome::Failed(QueryError::new(ErrorCode::CommitUnknown, message))))]
+        vec![Entry::Ended(self.node.ending(log, Outcome::Failed(QueryError::new(ErrorCode::CommitUnknown, message))))]
     }
 }
 

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
-use super::{QueryService, Request, Submitted};
+use super::{Request, Submissions, Submitted};
 use crate::live_memory::Room;
 
 pub const LONGEST_DEFERRAL: Duration = Duration::from_millis(250);
@@ -49,7 +49,7 @@ impl Deferred {
     }
 }
 
-impl QueryService {
+impl Submissions {
     /// Starts the query, and returns its log once that is durable.
     pub(super) async fn accept_deferred(
         &self,
@@ -60,12 +60,12 @@ impl QueryService {
     ) -> Result<Arc<QueryLog>, QueryError> {
         let (query, (sender, mut offers)) = (log.id.clone(), mpsc::unbounded_channel());
         // Failure detection would otherwise drop a query that the ledger does not have.
-        let _guard = self.locks.lock(&query).await;
+        let _guard = self.node.locks.lock(&query).await;
         self.deferred.0.lock().insert(query.clone(), sender);
-        self.driver.accepted(Arc::new(log.clone()), forecasts, room).await;
+        self.node.driver.accepted(Arc::new(log.clone()), forecasts, room).await;
         let written = self.gather_and_write(log, first, &mut offers).await;
         if written.is_err() {
-            self.driver.abandon(&query).await;
+            self.node.driver.abandon(&query).await;
         }
         self.deferred.0.lock().remove(&query);
         drop(offers);
@@ -80,9 +80,9 @@ impl QueryService {
         alias: Option<&QueryId>,
     ) -> Result<Option<Submitted>, QueryError> {
         let Some(alias) = alias else { return Ok(None) };
-        self.ledger.shut_out(alias).await?;
-        let Found::Query(reading) = self.logs.read(alias).await? else { return Ok(None) };
-        Ok(Some(Submitted { created: true, status: self.status_of(&request.user, reading).await }))
+        self.node.ledger.shut_out(alias).await?;
+        let Found::Query(reading) = self.node.logs.read(alias).await? else { return Ok(None) };
+        Ok(Some(Submitted { created: true, status: self.queries.status_of(&request.user, reading).await }))
     }
 
     async fn gather_and_write(
@@ -107,16 +107,18 @@ impl QueryService {
             }
         }
         let is_retired = match &retirement {
-            Some((profile, _)) => self.ledger.accept_retired(&log, profile, self.quota.footprint(&user)).await?,
+            Some((profile, _)) => {
+                self.node.ledger.accept_retired(&log, profile, self.node.quota.footprint(&user)).await?
+            }
             None => false,
         };
         let bytes = match is_retired {
             true => 0,
-            false => self.ledger.accept_records(&log.id, &records, &self.quota.share(&user)).await?,
+            false => self.node.ledger.accept_records(&log.id, &records, &self.node.quota.share(&user)).await?,
         };
-        self.quota.charge(&user, &log.id, bytes);
+        self.node.quota.charge(&user, &log.id, bytes);
         let log = Arc::new(log);
-        self.logs.remember(log.clone());
+        self.node.logs.remember(log.clone());
         if let Some((_, taken)) = retirement.filter(|_| is_retired) {
             let _ = taken.send(());
         }

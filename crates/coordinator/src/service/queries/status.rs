@@ -11,7 +11,7 @@ use holdfast_protocol::{
 use holdfast_sql::statement::session::may_write;
 use serde::{Deserialize, Serialize};
 
-use super::{QueryService, conceal};
+use super::{Queries, conceal};
 use crate::bill::{Bill, Prices};
 use crate::membership::calls;
 
@@ -83,7 +83,7 @@ pub struct LiveView {
 
 impl Status {
     /// As `user` may see it.
-    pub(super) fn new(
+    pub(in crate::service) fn new(
         user: &User,
         log: &Arc<QueryLog>,
         acknowledged: Option<u64>,
@@ -136,7 +136,7 @@ impl Status {
     }
 }
 
-impl QueryService {
+impl Queries {
     pub async fn status(&self, user: &User, query: &QueryId) -> Result<Status, QueryError> {
         Ok(self.status_of(user, self.read_at_least_outline(user, query).await?).await)
     }
@@ -144,35 +144,35 @@ impl QueryService {
     /// A status for showing progress. It comes from the cached log if there is one, so it may be out of date.
     pub async fn progress(&self, user: &User, query: &QueryId) -> Result<Status, QueryError> {
         match self.cached(user, query) {
-            Some(log) => Ok(Status::new(user, &log, None, self.view(&log).await, &self.settings.prices)),
+            Some(log) => Ok(Status::new(user, &log, None, self.view(&log).await, &self.node.settings.prices)),
             None => self.status(user, query).await,
         }
     }
 
-    pub(super) async fn status_of(&self, user: &User, reading: Reading) -> Status {
+    pub(in crate::service) async fn status_of(&self, user: &User, reading: Reading) -> Status {
         let Reading { mut log, acknowledged, .. } = reading;
         let live = self.view(&log).await;
         // An owner that no longer has the query has most likely just ended it.
         if live.is_none()
             && log.ending.is_none()
-            && let Ok(holdfast_ledger::Found::Query(later)) = self.logs.read(&log.id).await
+            && let Ok(holdfast_ledger::Found::Query(later)) = self.node.logs.read(&log.id).await
         {
             log = later.log;
         }
-        Status::new(user, &log, acknowledged, live, &self.settings.prices)
+        Status::new(user, &log, acknowledged, live, &self.node.settings.prices)
     }
 
-    pub(super) async fn view(&self, log: &QueryLog) -> Option<LiveView> {
+    pub(in crate::service) async fn view(&self, log: &QueryLog) -> Option<LiveView> {
         match log.owner {
             _ if log.ending.is_some() => None,
-            owner if owner == self.id => self.view_here(&log.id).await,
-            owner => self.membership.ask_briefly(owner, calls::VIEW, &log.id).await?,
+            owner if owner == self.node.id => self.view_here(&log.id).await,
+            owner => self.node.membership.ask_briefly(owner, calls::VIEW, &log.id).await?,
         }
     }
 
     pub async fn view_here(&self, query: &QueryId) -> Option<LiveView> {
         let query = query.clone();
-        let view = self.driver.inspect(move |scheduler, _| scheduler.query(&query)).await?;
+        let view = self.node.driver.inspect(move |scheduler, _| scheduler.query(&query)).await?;
         let pace = Pace { lane: Some(view.lane), waiting_for: view.waiting_for, waits: Some(view.waits) };
         Some(LiveView { state: view.state, stats: view.stats, workers: view.workers, pace })
     }
@@ -185,8 +185,8 @@ impl QueryService {
         }
         let live = match reading.log.owner {
             _ if reading.log.ending.is_some() => None,
-            owner if owner == self.id => self.profile_here(query).await,
-            owner => self.membership.ask_briefly(owner, calls::PROFILE, query).await.flatten(),
+            owner if owner == self.node.id => self.profile_here(query).await,
+            owner => self.node.membership.ask_briefly(owner, calls::PROFILE, query).await.flatten(),
         };
         if let Some(profile) = live {
             return Ok(profile);
@@ -199,13 +199,13 @@ impl QueryService {
             reading = self.read(user, query).await?;
         }
         let unrecorded = Profile { stats: reading.log.stats, ..Profile::default() };
-        let mut profile = self.ledger.profile(query).await?.unwrap_or(unrecorded);
+        let mut profile = self.node.ledger.profile(query).await?.unwrap_or(unrecorded);
         profile.waits.takeover_ms += reading.log.ending.as_ref().map_or(0, |ending| ending.outage_ms);
         Ok(profile)
     }
 
     pub async fn profile_here(&self, query: &QueryId) -> Option<Profile> {
         let query = query.clone();
-        self.driver.inspect(move |scheduler, now| scheduler.profile(now, &query)).await
+        self.node.driver.inspect(move |scheduler, now| scheduler.profile(now, &query)).await
     }
 }

@@ -19,7 +19,7 @@ use holdfast_sql::statement::session::may_write;
 use sha2::{Digest, Sha256};
 
 use super::admission::SHARE_IS_FULL;
-use super::{QueryService, Request, Submission};
+use super::{Request, Submission, Submissions};
 use crate::access::VisibleTables;
 use crate::limits::within_planning_time;
 use crate::live_memory::{Room, Size};
@@ -39,32 +39,36 @@ pub(super) struct Planned {
     pub new_plan: Option<NewPlan>,
 }
 
-impl QueryService {
+impl Submissions {
     pub(super) async fn plan(self: &Arc<Self>, request: &Request) -> Result<Planned, QueryError> {
         let [catalog, schema, time_zone] = request.submission.session()?;
         let Submission { ref sql, class, page_rows, reuse, .. } = request.submission;
         let class = class.unwrap_or_default();
-        let limits = self.rules.borrow().limits(&request.user, &request.submission.limits)?;
+        let limits = self.node.access.limits(&request.user, &request.submission.limits)?;
         let fleet = self.admit(request).await?;
         let context = Arc::new(QueryContext {
             user: request.user.name.clone(),
             class,
-            durability: self.settings.durability,
-            page_rows: page_rows.map_or(self.settings.page_rows, |rows| rows.try_into().unwrap_or(u32::MAX)),
+            durability: self.node.settings.durability,
+            page_rows: page_rows.map_or(self.node.settings.page_rows, |rows| rows.try_into().unwrap_or(u32::MAX)),
             accepted_at_us: wall_us(),
-            ledger_time_us: self.ledger.clock().now_us(),
+            ledger_time_us: self.node.ledger.clock().now_us(),
             catalog,
             schema,
             time_zone,
             limits,
             // Planning may narrow it.
-            reuse_scope: self.settings.reuse_scope(&request.user, &Access::default()).filter(|_| reuse != Some(false)),
-            timeline: self.ledger.timeline()?,
+            reuse_scope: self
+                .node
+                .settings
+                .reuse_scope(&request.user, &Access::default())
+                .filter(|_| reuse != Some(false)),
+            timeline: self.node.ledger.timeline()?,
             disabled_optimizations: request.submission.disabled_optimizations.parse()?,
         });
         let planning = |seat: Arc<Seat>| {
-            let (service, request) = (self.clone(), request.clone());
-            async move { service.plan_at(&seat, request, context, fleet).await }
+            let (submissions, request) = (self.clone(), request.clone());
+            async move { submissions.plan_at(&seat, request, context, fleet).await }
         };
         let planning = self.within_budget(&request.user, &request.query, class, sql.len(), planning);
         let mut planned = within_planning_time(&request.submission.limits, planning).await?;
@@ -83,7 +87,7 @@ impl QueryService {
         sql_bytes: usize,
         work: impl FnOnce(Arc<Seat>) -> F,
     ) -> Result<T, QueryError> {
-        let listed = Arc::new(self.being_planned.list(query, Some(&user.name)));
+        let listed = Arc::new(self.node.being_planned.list(query, Some(&user.name)));
         tokio::select! {
             done = self.planning[class as usize].run(&listed, &user.name, sql_bytes, work) => done,
             error = listed.given_up() => Err(error),
@@ -97,15 +101,17 @@ impl QueryService {
         context: Arc<QueryContext>,
         fleet: Fleet,
     ) -> Result<Planned, QueryError> {
-        let tables = VisibleTables::new(self, &user).planned_at(seat).guarded_by(Guards(&limits))?;
+        let tables = VisibleTables::new(&self.queries, &user).planned_at(seat).guarded_by(Guards(&limits))?;
         let fingerprint =
             OptionFuture::from(may_write(&sql).then(|| self.fingerprint(&query, &sql, &context))).await.transpose()?;
         let tables = tables.for_request(fingerprint.as_ref());
         let locale = Locale(language.unwrap_or_default());
         let pinned = holdfast_sql::pin_statement(&sql, &tables, &context, locale).await?;
-        let reuse_scope = context.reuse_scope.as_ref().and_then(|_| self.settings.reuse_scope(&user, &pinned.access()));
+        let reuse_scope =
+            context.reuse_scope.as_ref().and_then(|_| self.node.settings.reuse_scope(&user, &pinned.access()));
         let mut context = QueryContext { reuse_scope, ..Arc::unwrap_or_clone(context) };
-        let (mut planned, new_plan) = self.reuse_or_plan(&sql, &context, pinned, &tables, fleet).await?;
+        let (mut planned, new_plan) =
+            self.plans.reuse_or_plan(&self.node, &sql, &context, pinned, &tables, fleet).await?;
         if serde_json::to_vec(&planned.columns).map_or(0, |json| json.len()) > MAX_COLUMN_BYTES {
             let message =
                 format!("the names and types of the result's columns take over {} MiB", MAX_COLUMN_BYTES >> 20);
@@ -127,12 +133,12 @@ impl QueryService {
             plan: planned.plan,
             scan_bytes: planned.scan_bytes,
             origin: Some(origin),
-            access: self.granted_to(&user, planned.access),
+            access: self.node.access.granted_to(&user, planned.access),
         };
         let next = planned.first.map_or(Entry::Prepared(Vec::new()), |step| Entry::Planned(step.into()));
-        let record = Record { writer: self.id, entries: vec![Entry::Accepted(acceptance.into()), next] };
+        let record = Record { writer: self.node.id, entries: vec![Entry::Accepted(acceptance.into()), next] };
         let log = Arc::new(QueryLog::new(query, &record).expect("the record starts with an acceptance"));
-        let room = self.live_memory.admit(&user.name, Size::of(&log, &planned.forecasts))?;
+        let room = self.node.live_memory.admit(&user.name, Size::of(&log, &planned.forecasts))?;
         Ok(Planned { record, log, forecasts: planned.forecasts, room, result_key: planned.result_key, new_plan })
     }
 
@@ -140,15 +146,20 @@ impl QueryService {
     async fn fingerprint(&self, query: &QueryId, sql: &str, context: &QueryContext) -> Result<Fingerprint, QueryError> {
         let QueryContext { user, catalog, schema, time_zone, .. } = context;
         let mut digest = Sha256::new();
-        for part in [self.ledger.pairing()?, query.as_str(), user, catalog, schema, time_zone, sql] {
+        for part in [self.node.ledger.pairing()?, query.as_str(), user, catalog, schema, time_zone, sql] {
             digest.update(Sha256::digest(part));
         }
         // The setting may have been raised since the id was freed.
-        let forgotten_by_us = self.ledger.forgotten_by_us().await?;
+        let forgotten_by_us = self.node.ledger.forgotten_by_us().await?;
         Ok(Fingerprint {
             digest: hex::encode(&digest.finalize()[..16]),
             accepted_us: context.ledger_time_us,
-            free_before_us: self.ledger.clock().us_before(self.settings.id_lifetime()).max(forgotten_by_us + 1),
+            free_before_us: self
+                .node
+                .ledger
+                .clock()
+                .us_before(self.node.settings.id_lifetime())
+                .max(forgotten_by_us + 1),
         })
     }
 
@@ -159,14 +170,15 @@ impl QueryService {
         query: &QueryId,
         submission: &Submission,
     ) -> Result<(), QueryError> {
-        if !self.quota.may_announce(&user.name) {
+        if !self.node.quota.may_announce(&user.name) {
             return Err(QueryError::new(ErrorCode::Overloaded, SHARE_IS_FULL));
         }
         let [catalog, schema, time_zone] = submission.session()?;
         let context = QueryContext { catalog, schema, time_zone, ..QueryContext::default() };
         let check = |_| {
-            let (service, user, sql, context) = (self.clone(), user.clone(), submission.sql.clone(), context.clone());
-            async move { holdfast_sql::check_write(&sql, &VisibleTables::new(&service, &user), &context) }
+            let (submissions, user, sql, context) =
+                (self.clone(), user.clone(), submission.sql.clone(), context.clone());
+            async move { holdfast_sql::check_write(&sql, &VisibleTables::new(&submissions.queries, &user), &context) }
         };
         self.within_budget(user, query, submission.class.unwrap_or_default(), submission.sql.len(), check).await
     }
@@ -174,7 +186,7 @@ impl QueryService {
     /// Whether a query passes a limit of its user's own choosing would measure what lies beneath a view.
     fn without_probes(&self, user: &User, context: &QueryContext) -> Result<Arc<QueryContext>, QueryError> {
         let Limits { scan_bytes, cpu_ms, memory_bytes, worker_memory_bytes, .. } =
-            self.rules.borrow().limits(user, &BTreeMap::new())?;
+            self.node.access.limits(user, &BTreeMap::new())?;
         Ok(Arc::new(QueryContext {
             limits: Limits { scan_bytes, cpu_ms, memory_bytes, worker_memory_bytes, ..context.limits.clone() },
             ..context.clone()

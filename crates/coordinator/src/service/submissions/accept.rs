@@ -9,41 +9,43 @@ use holdfast_scheduler::owner::Shape;
 
 use super::deferred::LONGEST_DEFERRAL;
 use super::plan::Planned;
-use super::{QueryService, Request, Status};
+use super::{Request, Status, Submissions};
+use crate::leftovers;
 use crate::membership::calls;
 use crate::reuse::Source;
 
-impl QueryService {
+impl Submissions {
     /// `None` if the id is taken.
     pub(super) async fn accept(self: &Arc<Self>, request: &Request) -> Result<Option<Status>, QueryError> {
         let query = &request.query;
+        let status = |log: &_, live| Status::new(&request.user, log, None, live, &self.node.settings.prices);
         // A cancel that finds nothing in the ledger must find this instead, for as long as the acceptance is under way.
-        let listed = self.being_planned.list(query, Some(&request.user.name));
+        let listed = self.node.being_planned.list(query, Some(&request.user.name));
         let Planned { mut record, mut log, forecasts, room, result_key, .. } =
             self.plan_and_hold(request, &listed).await?;
         if let Some(change) = &log.acceptance.change
-            && let Some(intent) = self.leftovers.expect(&self.catalogs, query, change).await?
+            && let Some(intent) = leftovers::expect(&self.node, query, change).await?
         {
             let change = Some(Change { intent: intent.encode()?, ..change.clone() });
             record.entries[0] = Entry::Accepted(Acceptance { change, ..Acceptance::clone(&log.acceptance) }.into());
             log = Arc::new(QueryLog::new(query.clone(), &record).expect("the record starts with an acceptance"));
         }
         let context = log.acceptance.context.clone();
-        let source = OptionFuture::from(result_key.map(|key| self.find_source(key, &context))).await;
+        let source = OptionFuture::from(result_key.map(|key| self.reuse.find_source(key, &context))).await;
         listed.check()?;
         if let Some(Source::Kept(_, result)) = &source
-            && let Some(record) = self.record_with_result(&log, result).await
+            && let Some(record) = self.reuse.record_with_result(&log, result).await
         {
             let log = Arc::new(QueryLog::new(query.clone(), &record).expect("the record starts with an acceptance"));
-            let is_accepted = self.note_acceptance(&log, self.write_with_result(&log, &record).await).await?;
-            return Ok(is_accepted.then(|| Status::new(&request.user, &log, None, None, &self.settings.prices)));
+            let is_accepted = self.note_acceptance(&log, self.reuse.write_with_result(&log, &record).await).await?;
+            return Ok(is_accepted.then(|| status(&log, None)));
         }
         let (lead, followed) = match source {
             Some(Source::Lead(lead)) => (Some(lead), None),
             other => (None, other),
         };
         let (user, class) = (&request.user.name, context.class);
-        if let Some(alias) = request.alias.clone().filter(|alias| self.logs.cached(alias).is_none())
+        if let Some(alias) = request.alias.clone().filter(|alias| self.node.logs.cached(alias).is_none())
             && log.acceptance.change.is_none()
             && followed.is_none()
             && self.is_worth_deferring(request).await
@@ -54,28 +56,28 @@ impl QueryService {
                 self.accept_deferred(log, record, forecasts, room).await.inspect_err(|_| self.in_doubt.note(query))?;
             tracing::info!(query = %log.id, user, ?class, "accepted");
             if let Some(lead) = lead {
-                self.lead(lead, log.id.clone());
+                self.reuse.lead(lead, log.id.clone());
             }
-            return Ok(Some(Status::new(&request.user, &log, None, self.view(&log).await, &self.settings.prices)));
+            return Ok(Some(status(&log, self.queries.view(&log).await)));
         }
-        let appended = self.ledger.append_within(query, 0, &record, &self.quota.share(user)).await;
+        let appended = self.node.ledger.append_within(query, 0, &record, &self.node.quota.share(user)).await;
         if !self.note_acceptance(&log, appended).await? {
             return Ok(None);
         }
         match followed {
             Some(source) => {
-                self.driver.accepted_follower(log.clone(), forecasts, room).await;
-                self.follow(source, query.clone(), context);
+                self.node.driver.accepted_follower(log.clone(), forecasts, room).await;
+                self.reuse.follow(source, query.clone(), context);
             }
-            None => self.driver.accepted(log.clone(), forecasts, room).await,
+            None => self.node.driver.accepted(log.clone(), forecasts, room).await,
         }
         if let Some(lead) = lead {
-            self.lead(lead, query.clone());
+            self.reuse.lead(lead, query.clone());
         }
         if listed.check().is_err() {
-            return self.cancel(&request.user, query).await.map(Some);
+            return self.queries.cancel(&request.user, query).await.map(Some);
         }
-        Ok(Some(Status::new(&request.user, &log, None, self.view_here(query).await, &self.settings.prices)))
+        Ok(Some(status(&log, self.queries.view_here(query).await)))
     }
 
     /// Takes note of what became of the write of a query's first record. False if the id is taken.
@@ -87,14 +89,14 @@ impl QueryService {
         let (query, QueryContext { user, class, .. }) = (&log.id, &*log.acceptance.context);
         if appended.is_err() {
             self.in_doubt.note(query);
-            self.membership.tell_all(calls::DOUBT, query).await;
+            self.node.membership.tell_all(calls::DOUBT, query).await;
         }
         match appended? {
-            (Appended::Written, bytes) => self.quota.charge(user, query, bytes),
+            (Appended::Written, bytes) => self.node.quota.charge(user, query, bytes),
             (Appended::Conflict, _) => return Ok(false),
         }
         tracing::info!(%query, user, ?class, "accepted");
-        self.logs.remember(log.clone());
+        self.node.logs.remember(log.clone());
         Ok(true)
     }
 
@@ -103,6 +105,6 @@ impl QueryService {
             return false;
         }
         let shape = Shape::new(&request.user.name, &request.submission.sql);
-        self.driver.inspect(move |it, _| it.is_quicker_than(shape, LONGEST_DEFERRAL)).await
+        self.node.driver.inspect(move |it, _| it.is_quicker_than(shape, LONGEST_DEFERRAL)).await
     }
 }

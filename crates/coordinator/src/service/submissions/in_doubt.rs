@@ -20,7 +20,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
 use super::submit::unsettled;
-use super::{QueryService, Request, Submitted};
+use super::{Request, Submissions, Submitted};
 
 /// Far longer than a peer or the ledger's client keeps trying.
 const REMEMBERED_FOR: Duration = Duration::from_secs(120);
@@ -81,7 +81,7 @@ impl InDoubt {
     }
 }
 
-impl QueryService {
+impl Submissions {
     pub(super) async fn submit_read(
         self: &Arc<Self>,
         request: &Request,
@@ -122,10 +122,10 @@ impl QueryService {
             let message = format!("{}. Too busy to look for an earlier request with this id", refusal.message);
             return Err(QueryError::new(ErrorCode::LedgerUnavailable, message));
         };
-        let heartbeats = self.ledger.last_heartbeats().await?;
-        let peers = heartbeats.iter().filter(|peer| peer.id != self.id);
+        let heartbeats = self.node.ledger.last_heartbeats().await?;
+        let peers = heartbeats.iter().filter(|peer| peer.id != self.node.id);
         let answers: FuturesUnordered<_> =
-            peers.map(|peer| self.membership.may_accept(&self.ledger, peer, &request.query)).collect();
+            peers.map(|peer| self.node.membership.may_accept(&self.node.ledger, peer, &request.query)).collect();
         let may_be_accepted =
             self.in_doubt.unanswered.contains_key(&request.query) || answers.any(std::future::ready).await;
         // A peer that has just accepted it has no doubt any more.
@@ -138,7 +138,7 @@ impl QueryService {
 
     /// Whether this node is accepting the query, or has said that it cannot tell what came of it.
     pub fn may_accept(&self, query: &QueryId) -> bool {
-        self.locks.try_lock(query).is_none()
+        self.node.locks.try_lock(query).is_none()
             || self.in_doubt.contains(query)
             || self.in_doubt.unanswered.contains_key(query)
     }

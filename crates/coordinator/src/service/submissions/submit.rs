@@ -14,11 +14,12 @@ use holdfast_sql::statement::session::may_write;
 use super::admission::check_rights_are_current;
 use super::forward::Forwarded;
 use super::in_doubt::IdSource;
-use super::{QueryService, Request, Submission, Submitted, expired, is_own_write, out_of_reach};
+use super::{Request, Submission, Submissions, Submitted};
 use crate::membership::calls;
 use crate::planning::crashed;
+use crate::service::{expired, is_own_write, out_of_reach};
 
-impl QueryService {
+impl Submissions {
     /// Returns once the query is durable. It may be repeated, and after a retryable error it should be.
     pub async fn submit(
         self: &Arc<Self>,
@@ -38,7 +39,7 @@ impl QueryService {
         submission: Submission,
     ) -> Result<Submitted, QueryError> {
         let submitted = self.submit_as(sender, query, submission, IdSource::ThisNode).await?;
-        self.note_owner_of_own_id(&submitted.status.id, submitted.status.owner);
+        self.own_ids.note_owner_of_own_id(&submitted.status.id, submitted.status.owner);
         Ok(submitted)
     }
 
@@ -55,15 +56,15 @@ impl QueryService {
         }
         let started = Instant::now();
         let may_rename = source == IdSource::ThisNode && !self.in_doubt.contains(&query);
-        let alias = (may_rename && self.ledger.accepts_several_records())
-            .then(|| statement_id(wall_us(), self.number_for_id()));
+        let alias = (may_rename && self.node.ledger.accepts_several_records())
+            .then(|| statement_id(wall_us(), self.own_ids.number_for_id()));
         let request = Request { user: user.clone(), origin: sender.origin.clone(), query, submission, alias };
         let submitted = match may_write(&request.submission.sql) {
             // A task of its own, so that a client that hangs up leaves no announcement behind.
             true => tokio::spawn(self.clone().submit_write(request)).await.unwrap_or_else(|panic| Err(crashed(&panic))),
             false => self.submit_read(&request, source).await,
         };
-        self.metrics.submitted(submitted.as_ref().map(|submitted| submitted.created), started.elapsed());
+        self.node.metrics.submitted(submitted.as_ref().map(|submitted| submitted.created), started.elapsed());
         submitted
     }
 
@@ -100,15 +101,17 @@ impl QueryService {
 
     pub(super) async fn submit_here(self: &Arc<Self>, request: Request) -> Result<Submitted, QueryError> {
         // A task of its own, so that a client that hangs up cannot stop it between the ledger and the scheduler.
-        let service = self.clone();
-        tokio::spawn(async move { service.accept_or_find(&request).await }).await.map_err(|panic| crashed(&panic))?
+        let submissions = self.clone();
+        tokio::spawn(async move { submissions.accept_or_find(&request).await })
+            .await
+            .map_err(|panic| crashed(&panic))?
     }
 
     /// Nearly every id is new, so the ledger is read only when accepting fails. It must be read then: a repeated
     /// request is answered by what became of the first, even if it would be refused now.
     async fn accept_or_find(self: &Arc<Self>, request: &Request) -> Result<Submitted, QueryError> {
-        let guard = self.locks.lock(&request.query).await;
-        let refusal = match self.logs.cached(&request.query) {
+        let guard = self.node.locks.lock(&request.query).await;
+        let refusal = match self.node.logs.cached(&request.query) {
             Some(_) => unsettled(),
             None => match self.accept(request).await {
                 Ok(Some(status)) => return Ok(Submitted { created: true, status }),
@@ -137,36 +140,36 @@ impl QueryService {
         let by_store = async {
             match denial.is_of_credentials() {
                 // In an outage of the store no peer can plan either, so its silence must not confirm such a denial.
-                true => !self.ledger.is_served_by_store().await,
-                false => self.ledger.is_refused_by_store().await,
+                true => !self.node.ledger.is_served_by_store().await,
+                false => self.node.ledger.is_refused_by_store().await,
             }
         };
-        let question = (request, self.access.borrow().digest());
-        let asking = self.membership.any_peer(calls::CAN_PLAN, &question);
+        let question = (request, self.node.access.rules().digest());
+        let asking = self.node.membership.any_peer(calls::CAN_PLAN, &question);
         let (by_store, suits_peer) = tokio::join!(by_store, asking);
         by_store || suits_peer
     }
 
     /// For a peer that has been denied it. Access rules other than the peer's would prove nothing.
     pub async fn can_plan(self: &Arc<Self>, request: &Request, rules: u64) -> bool {
-        let has_same_rules = || self.access.borrow().digest() == rules;
+        let has_same_rules = || self.node.access.rules().digest() == rules;
         has_same_rules() && self.plan(request).await.is_ok() && has_same_rules()
     }
 
     pub async fn can_write(&self, catalog: &str) -> bool {
-        OptionFuture::from(self.catalogs.get(catalog).map(|it| it.can_write())).await.unwrap_or(false)
+        OptionFuture::from(self.node.catalogs.get(catalog).map(|it| it.can_write())).await.unwrap_or(false)
     }
 
     /// What has become of the request's id, or the refusal if it is free.
     pub(super) async fn find(&self, request: &Request, refusal: QueryError) -> Result<Submitted, QueryError> {
         let Request { user, query, .. } = request;
-        match self.logs.read(query).await? {
+        match self.node.logs.read(query).await? {
             Found::Nothing => Err(refusal),
             Found::Expired { user: submitter } if submitter == user.name => Err(expired(query)),
-            Found::Query(reading) if request.is_repeat_of(self, &reading.log) => {
-                Ok(Submitted { created: false, status: self.status_of(user, reading).await })
+            Found::Query(reading) if request.is_repeat_of(&self.node.access, &reading.log) => {
+                Ok(Submitted { created: false, status: self.queries.status_of(user, reading).await })
             }
-            Found::Query(it) if is_own_write(user, &it.log) && !self.may_read(user, &it.log) => {
+            Found::Query(it) if is_own_write(user, &it.log) && !self.node.access.may_read(user, &it.log) => {
                 Err(out_of_reach(query))
             }
             _ => Err(QueryError::new(ErrorCode::IdConflict, format!("the id {query} belongs to another query"))),

@@ -12,18 +12,18 @@ use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
 use serde::Serialize;
 
-use super::QueryService;
+use super::Queries;
 use super::list::Node;
 use crate::bill::{Bill, Prices};
 
 const QUERIES_LISTED: usize = 10_000;
 
-impl QueryService {
+impl Queries {
     /// As one user may see it.
     pub async fn runtime_table(&self, user: &User, name: &str) -> Result<Option<RecordBatch>, QueryError> {
         let rows = match name {
             "queries" => match self.list(user, QUERIES_LISTED).await? {
-                (digests, true) => queries(&digests, &self.settings.prices),
+                (digests, true) => queries(&digests, &self.node.settings.prices),
                 (_, false) => {
                     return Err(QueryError::new(ErrorCode::StoreUnavailable, "cannot read all the queries"));
                 }

@@ -11,7 +11,7 @@ use holdfast_protocol::{NodeId, QueryError, QueryId, Role, Sickness};
 use holdfast_scheduler::owner::{NodeState, WorkerView};
 use serde::Serialize;
 
-use super::{QueryService, conceal};
+use super::{Queries, conceal};
 
 const READS_AT_ONCE: usize = 32;
 
@@ -54,12 +54,12 @@ impl Node {
     }
 }
 
-impl QueryService {
+impl Queries {
     /// Up to `limit` of the queries that the user may see: the live ones, and then the newest. Also says whether
     /// all could be read. Those that could not are left out, so that the others still show in an outage.
     pub async fn list(&self, user: &User, limit: usize) -> Result<(Vec<Digest>, bool), QueryError> {
         // In this order, a query that is retired in between is seen twice rather than never.
-        let live = self.ledger.live_queries().await?.into_iter().map(|query| query.id);
+        let live = self.node.ledger.live_queries().await?.into_iter().map(|query| query.id);
         let mut live = stream::iter(live).map(|query| self.live_digest(user, query)).buffer_unordered(READS_AT_ONCE);
         let (mut digests, mut has_all_live) = (Vec::new(), true);
         while digests.len() < limit
@@ -69,11 +69,13 @@ impl QueryService {
             digests.extend(digest.ok().flatten());
         }
         drop(live);
-        let history = self.ledger.history((!user.admin).then_some(&user.name), limit).await?;
+        let history = self.node.ledger.history((!user.admin).then_some(&user.name), limit).await?;
 
         let listed: HashSet<QueryId> = digests.iter().map(|digest| digest.id.clone()).collect();
         digests.extend(history.digests.into_iter().filter(|digest| !listed.contains(&digest.id)));
-        digests.retain(|it| user.may_see(&it.user) && self.shows(user, it.clearance, &it.groups, it.credential));
+        digests.retain(|it| {
+            user.may_see(&it.user) && self.node.access.shows(user, it.clearance, &it.groups, it.credential)
+        });
         for digest in digests.iter_mut().filter(|digest| digest.has_barrier && !user.admin) {
             digest.stats = conceal::stats(digest.stats);
         }
@@ -83,11 +85,11 @@ impl QueryService {
     }
 
     async fn live_digest(&self, user: &User, query: QueryId) -> Result<Option<Digest>, QueryError> {
-        if self.logs.cached(&query).is_some_and(|log| !self.may_read(user, &log)) {
+        if self.node.logs.cached(&query).is_some_and(|log| !self.node.access.may_read(user, &log)) {
             return Ok(None);
         }
-        let Found::Query(reading) = self.logs.read(&query).await? else { return Ok(None) };
-        if !self.may_read(user, &reading.log) {
+        let Found::Query(reading) = self.node.logs.read(&query).await? else { return Ok(None) };
+        if !self.node.access.may_read(user, &reading.log) {
             return Ok(None);
         }
         let digest = Digest::of(&reading.log);
@@ -97,27 +99,26 @@ impl QueryService {
         }))
     }
 
-    /// Fails if the fleet's figures could tell the user of something that the rules deny.
-    pub fn check_monitor(&self, user: &User) -> Result<(), QueryError> {
-        self.settings.access.as_ref().map_or(Ok(()), |_| self.directory.check_monitor(user))
-    }
-
     /// As far as the user may see them.
     pub async fn nodes_for(&self, user: &User) -> Vec<Node> {
         let nodes = self.nodes().await;
-        if self.check_monitor(user).is_ok() { nodes } else { nodes.into_iter().map(conceal::node).collect() }
+        if self.node.access.check_monitor(user).is_ok() {
+            nodes
+        } else {
+            nodes.into_iter().map(conceal::node).collect()
+        }
     }
 
     /// The cluster as this coordinator sees it.
     pub async fn nodes(&self) -> Vec<Node> {
-        let coordinators = self.membership.members().into_iter().map(|member| Node {
+        let coordinators = self.node.membership.members().into_iter().map(|member| Node {
             id: member.id,
             role: Role::Coordinator,
             state: member.state,
             url: member.url,
             details: NodeDetails::Coordinator { stable: member.stable, engine_version: member.engine_version },
         });
-        let mut workers = self.driver.inspect(|scheduler, _| scheduler.workers()).await;
+        let mut workers = self.node.driver.inspect(|scheduler, _| scheduler.workers()).await;
         self.turned_away.add_to(&mut workers);
         coordinators.chain(workers.into_iter().map(worker_node)).collect()
     }
