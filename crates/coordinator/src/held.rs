@@ -23,7 +23,7 @@ use holdfast_sql::statement::session::writes;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::audit::Statement;
 use crate::context::NodeContext;
@@ -44,6 +44,7 @@ pub struct Held {
     pub origin: Origin,
     #[serde(default)]
     pub rights: Rights,
+    #[serde(serialize_with = "without_unused_fields")]
     pub submission: Submission,
     #[serde(default = "wall_us")]
     pub sent_at_us: i64,
@@ -51,6 +52,15 @@ pub struct Held {
     pub ledger_time_us: Option<i64>,
     #[serde(default)]
     pub timeline: Timeline,
+}
+
+/// A coordinator of the previous release may start the statement, and refuses one with a field that it does not know.
+fn without_unused_fields<S: Serializer>(submission: &Submission, to: S) -> std::result::Result<S::Ok, S::Error> {
+    let mut json = serde_json::json!(submission);
+    if let Some(fields) = json.as_object_mut().filter(|_| submission.disabled_optimizations.is_empty()) {
+        fields.remove("disabled_optimizations");
+    }
+    json.serialize(to)
 }
 
 pub fn sent_on_another_timeline() -> QueryError {
@@ -235,4 +245,16 @@ pub fn not_started() -> QueryError {
         ErrorCode::Cancelled,
         "the statement was cancelled before it started, or not started within an hour",
     )
+}
+
+#[test]
+fn a_submission_reaches_a_peer_whole_and_the_store_without_an_unused_new_field() {
+    use holdfast_protocol::codec;
+
+    for disabled in ["", "top_n"] {
+        let sent = Submission { disabled_optimizations: disabled.into(), ..Submission::default() };
+        assert_eq!(codec::decode::<Submission>(&codec::encode(&sent)).unwrap().disabled_optimizations, disabled);
+        let stored = without_unused_fields(&sent, serde_json::value::Serializer).unwrap();
+        assert_eq!(stored.get("disabled_optimizations").is_some(), !disabled.is_empty());
+    }
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Status;
 use crate::access::AccessControl;
 
+/// Peers send it in a codec without field names, so no field may be skipped.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Submission {
@@ -23,7 +24,7 @@ pub struct Submission {
     /// With `false`, it neither uses the work of other queries nor leaves any for them.
     pub reuse: Option<bool>,
     /// As the session property of this name. See [`holdfast_protocol::Optimizations`].
-    #[serde(default, skip_serializing_if = "String::is_empty")]
+    #[serde(default)]
     pub disabled_optimizations: String,
     /// That of a client of Trino's. It matters only to planning, so the ledger does not keep it.
     pub language: Option<String>,
