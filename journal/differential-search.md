@@ -40,12 +40,21 @@ Wrong guesses on the way:
 Page indexes and Bloom filters are read only for columns that no worker has cached, so lookups read hard-linked copies of the table.
 
 ## Does it find the known faults?
-On `e79e07d1`, compared with DuckDB alone, seed 1 has 10 wrong answers among 192 queries: 5 top Ns and 5 recursions.
+On `e79e07d1`, compared with DuckDB alone, seed 1 has 10 wrong answers among 193 queries: 5 top Ns and 5 recursions.
 The first version found the recursions, but no top N in about 20 tries, and 4 in 80 when it ran only those. Later sort keys were seldom parts of the
 first. They are now drawn mostly from those parts, as users sort by a calculated field and then by its inputs, and a quarter of all queries are top Ns, which are cheap.
 
 With the switches but before the mends, it said of each wrong top N that it is right without `dynamic_filter`. The recursions were
 wrong both ways, which is why DuckDB is needed too.
+
+## Fresh seeds
+| build | queries | wrong |
+|---|---|---|
+| With both faults mended, against DuckDB and the plan without optimizations; seeds 2000 to 2002 | 513 | 0 |
+| `e79e07d1` against DuckDB, without the shapes `top_rows` and `recursion`; ten seeds | about 2,300 | 0 |
+
+Four of the latter were refused, for a mistake of the generator's that is mended. One seed against DuckDB alone takes under 3 minutes of CPU
+on a release build and a loaded machine, of which writing the tables takes 25 s. With both comparisons it has been timed only on a dev build.
 
 ## What it does not reach
 Spilling, tiny splits and all types at once stay with `tests/test_random_queries.py`, whose columns and predicates the search shares.
