@@ -53,8 +53,8 @@ wrong both ways, which is why DuckDB is needed too.
 | With both faults mended, against DuckDB and the plan without optimizations; seeds 2000 to 2002 | 513 | 0 |
 | `e79e07d1` against DuckDB, without the shapes `top_rows` and `recursion`; ten seeds | about 2,300 | 0 |
 
-Four of the latter were refused, for a mistake of the generator's that is mended. One seed against DuckDB alone takes under 3 minutes of CPU
-on a release build and a loaded machine, of which writing the tables takes 25 s. With both comparisons it has been timed only on a dev build.
+Four of the latter were refused, for a mistake of the generator's that is mended. On a release build, seed 1 took 4.4 minutes of CPU and 106 s
+by the clock, in one run on an overloaded machine. Writing the tables takes 25 s of that CPU.
 
 ## What it does not reach
 Spilling, tiny splits and all types at once stay with `tests/test_random_queries.py`, whose columns and predicates the search shares.
