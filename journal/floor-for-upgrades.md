@@ -27,6 +27,16 @@ and `holdfast adopt` migrates it. Every other ledger has an archive before it se
 
 A ledger that 0.3 was migrating when it stopped may keep a few keys in `user-graves/`. Nothing reads them.
 
+**Under load.** A release build of `e79e07d1` was replaced by a debug build of `c110bb8d`, by the steps of docs/operations.md, with two coordinators and two workers in each fleet.
+Ten clients inserted, updated, deleted, compacted, expired, created, renamed and dropped, in a warehouse and through REST, and sent old ids again. For a while both fleets took requests.
+Each answer and the final rows were compared with a model, and each statement had one row in the history. Each case ran once, and no node was killed.
+
+| ledger | fleets in turn | statements | failed or wrong |
+|---|---|---|---|
+| etcd, three members | old, new | 952 | 0 |
+| A folder | old, new, old, new | 2,889 | 0 |
+| etcd, begun by the new build | new, old | 1,158 | 0 |
+
 **The guards** against restores moved to `crates/ledger/src/guards/`, whose header has the table, and none was deleted. `generation` and `sequence` both
 find an old store, but neither covers the other. Only a generation decides between two copies that start at once, or sees a copy that has lost its numbers.
 Only the number sees a copy that was made since the last start. The rounds of the witness read two keys fewer, since 0.2's verdict now only shuts 0.2 out.

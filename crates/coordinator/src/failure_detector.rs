@@ -20,7 +20,7 @@ use crate::recovery::{self, Recovery};
 pub const INTERVAL: Duration = Duration::from_millis(500);
 const SUSPECT_AFTER: Duration = Duration::from_millis(1400);
 /// How long a coordinator that has gone keeps its heartbeat, and then its place in the list of nodes.
-pub const REMEMBERED_FOR: Duration = Duration::from_secs(60);
+const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// Paces a mass takeover.
 const EXAMINED_AT_ONCE: usize = 32;
 /// A backlog must not add to the ledger's load. So with this many live queries, the rare ones that have no hint of an

@@ -41,13 +41,10 @@ pub(super) enum Duty {
     Ledger,
 }
 
-pub(super) const ARCHIVE: &str = "archive";
-
 /// With their names in the ledger.
 const DUTIES: [(Duty, &str); 14] = [
-    // Earlier releases call theirs "expiry", and must not take it for done.
     (Duty::Expiry, "expiry-mark"),
-    (Duty::Archive, ARCHIVE),
+    (Duty::Archive, "archive"),
     (Duty::Merge, "merge"),
     (Duty::Batches, "batches"),
     (Duty::Outputs, "outputs"),

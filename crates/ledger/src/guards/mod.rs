@@ -56,3 +56,11 @@ pub use pairing::pairing_file;
 pub(crate) use sequence::SequenceWriter;
 pub use warehouses::{forget_warehouse, has_seen_warehouse};
 pub use witness::Witness;
+
+#[test]
+fn each_module_is_named_in_the_header() {
+    let header = include_str!("mod.rs");
+    for module in header.lines().filter_map(|line| line.strip_prefix("mod ")?.strip_suffix(';')) {
+        assert!(header.contains(&format!("[`{module}`]")), "say which fault {module} guards against");
+    }
+}
