@@ -81,6 +81,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [One check of a table's transition](transitions.md)
 
 ## Scale
+- [The coordinator's parts, and one setting for its memory](coordinator-parts.md)
 - [Coordinators push tasks; workers do not pull](sharing-workers.md)
 - [Stages wait for their inputs, and that has a price](stage-barriers.md)
 - [1,000 real workers: the shuffle was cut into crumbs](wide-shuffles.md)

@@ -37,11 +37,12 @@ def last_days(days: int) -> str:
     return f"SELECT count(*), sum(lane) FROM events WHERE happened >= TIMESTAMP '{since}'"
 
 
-def test_the_texts_of_live_queries_fit_a_coordinator(new_cluster, tables, small_machines):
+@pytest.mark.parametrize("settings", [{"live_query_memory": "128MiB"}, {"memory": "512MiB"}], ids=["own", "derived"])
+def test_the_texts_of_live_queries_fit_a_coordinator(new_cluster, tables, small_machines, settings):
     def send(blanks: int) -> int:
         return Submission(url, with_comment(blanks)).wait()
 
-    cluster = new_cluster(tables, coordinator={"live_query_memory": "128MiB"}).start(1, 0)
+    cluster = new_cluster(tables, coordinator=settings).start(1, 0)
     url, machines = cluster.urls()[0], small_machines(cluster, 512 * MIB)
     assert [send(10) for _ in range(160)] == [201] * 160
 
@@ -49,6 +50,19 @@ def test_the_texts_of_live_queries_fit_a_coordinator(new_cluster, tables, small_
         status = send(4_000_000)
         assert not machines.outgrown()
         assert status in (201, 429)
+
+
+def test_a_limit_follows_the_coordinators_memory_unless_it_is_set(new_cluster, tables):
+    """A user alone gets half of the limit, which is a quarter of the memory."""
+    cluster = new_cluster(tables, coordinator={"memory": "128MiB"})
+    derived, overridden = cluster.add_coordinator(), cluster.add_coordinator(live_query_memory="16MiB")
+    assert [len(fill(node.url)) for node in (derived, overridden)] == [16, 8]
+
+
+def test_a_coordinator_with_little_memory_serves_a_page_larger_than_its_allowances(new_cluster, tables):
+    client = new_cluster(tables, coordinator={"memory": "128MiB"}).start(1, 1).client()
+    rows = client.query(f"SELECT rpad('', 6000000 + value, 'x') FROM range(3) /*{' ' * 3_000_000}*/").rows
+    assert sorted(len(text) for (text,) in rows) == [6_000_000, 6_000_001, 6_000_002]
 
 
 def test_a_user_whose_share_is_full_keeps_nobody_else_out_and_gets_it_back(new_cluster, tables, security):
@@ -131,11 +145,14 @@ def test_a_query_for_which_no_peer_has_room_stays_with_its_owner_during_a_notice
     assert len(cluster.client().result(query.id).rows) == 10
 
 
-def test_the_files_of_all_plans_together_fit_a_coordinator(new_cluster, tables, small_machines, monkeypatch):
+@pytest.mark.parametrize(
+    "memory", [{"planning_memory": "256MiB", "live_query_memory": "256MiB"}, {"memory": "1GiB"}], ids=["own", "derived"]
+)
+def test_the_files_of_all_plans_together_fit_a_coordinator(new_cluster, tables, small_machines, monkeypatch, memory):
     days = 5
     monkeypatch.setattr(huge_table, "DAYS", days)
     huge_table.write(tables / "events", FILES_A_DAY * days, 1)
-    settings = {"planning_memory": "256MiB", "live_query_memory": "256MiB", "listed_files": FILES_A_DAY * days}
+    settings = memory | {"listed_files": FILES_A_DAY * days}
     cluster = new_cluster(tables, coordinator=settings).start(1, 0)
     url, machines = cluster.urls()[0], small_machines(cluster)
     control = Submission(url, last_days(days))

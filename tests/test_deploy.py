@@ -61,6 +61,10 @@ def test_a_bare_off_turns_reuse_off():
     assert "--reuse=off" in helm("template", "sql", values={"coordinators": {"settings": settings}})
 
 
+def test_a_coordinator_is_told_the_memory_of_its_pod():
+    assert helm("template", "sql", values={"coordinators": {"memoryGiB": 1.5}}).count("--memory=1536MiB") == 2
+
+
 def test_the_dockerfile_passes_its_linter_and_has_the_right_compiler():
     subprocess.run([paths.tool("hadolint"), paths.ROOT / "deploy/Dockerfile"], check=True)
     assert f"FROM rust:{PACKAGE['rust-version']}-" in (paths.ROOT / "deploy/Dockerfile").read_text()

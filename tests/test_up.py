@@ -127,10 +127,11 @@ def test_a_flag_beats_a_variable_which_beats_the_file(tmp_path):
         "HOLDFAST_WORKERS": "4",
         "HOLDFAST_COORDINATORS": "1",
         "HOLDFAST_POOL": "spot",
+        "HOLDFAST_COORDINATOR_MEMORY": "2GiB",
     }
     with Up(tmp_path, env=env, workers=2) as up:
         [coordinator], [worker, _] = up.nodes("coordinator"), up.nodes("worker")
-        assert "--durability=lineage" in arguments(coordinator)
+        assert {"--durability=lineage", "--memory=2GiB"} <= set(arguments(coordinator))
         assert {"--memory=1GiB", "--pool=spot"} <= set(arguments(worker))
 
 
@@ -142,6 +143,7 @@ def test_a_bad_setting_says_what_to_change(tmp_path):
     assert "etcd://" in refusal(*up, "--ledger", "zookeeper://host")
     assert "s3://" in refusal(*up, "--store", "ftp://host")
     assert "GiB" in refusal(*up, "--worker-memory", "plenty")
+    assert "at least 128MiB" in refusal(*up, "--coordinator-memory", "8MiB")
     assert "--allow-unauthenticated" in refusal(*up, "--host", "0.0.0.0")
     assert not (tmp_path / "cluster.json").exists()
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use holdfast_catalog::Catalogs;
 use holdfast_ledger::{Ledger, LedgerError};
-use holdfast_net::{Listener, Notices, SetupError};
+use holdfast_net::{Listener, Notices, SetupError, machine};
 use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryError, Role};
 use holdfast_scheduler::owner::{NodeState, Scheduler};
 use holdfast_store::Address;
@@ -62,6 +62,7 @@ pub enum StartError {
 
 /// Runs a coordinator until it has drained after a notice.
 pub async fn run(settings: Settings) -> Result<(), StartError> {
+    holdfast_memory::set_total(holdfast_memory::total_for(settings.memory, machine::memory_bytes()));
     let listener = Listener::bind(&settings.node).await?;
     let (notice_routes, notices) = holdfast_net::notices(&settings.node)?;
     let address = Address::parse(&settings.store)?;
@@ -135,7 +136,7 @@ fn effects_of(node: &NodeContext, deferred: Deferred) -> Result<Effects, StartEr
         id: node.id,
         settings: node.settings.clone(),
         steps: Planning::new(node.settings.planning_threads.into(), 0, 0)?,
-        step_memory: StepMemory::new(node.settings.planning_memory),
+        step_memory: StepMemory::new(node.settings.planning_memory()),
         ledger: node.ledger.clone(),
         membership: node.membership.clone(),
         quota: node.quota.clone(),
@@ -176,12 +177,12 @@ fn connect(
         access: AccessControl::watch(&settings, listener.directory())?,
         audit: Arc::new(AuditLog::new(store.clone())),
         metrics: Arc::new(Metrics::default()),
-        logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes)),
-        commits: Commits::new(catalogs.clone(), store.clone(), settings.planning_memory as usize),
+        logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes())),
+        commits: Commits::new(catalogs.clone(), store.clone(), settings.planning_memory() as usize),
         membership: Arc::new(Membership::new(me, listener.client())),
         partials: Arc::new(holdfast_partials::Client::new(listener.client())),
-        being_planned: BeingPlanned::new(settings.planning_memory as usize),
-        live_memory: LiveMemory::new(settings.live_query_memory as usize),
+        being_planned: BeingPlanned::new(settings.planning_memory() as usize),
+        live_memory: LiveMemory::new(settings.live_query_memory() as usize),
         quota: Arc::new(LedgerQuota::new(ledger.clone(), settings.user_ledger_bytes)),
         locks: Default::default(),
         settings,

@@ -12,6 +12,8 @@ use holdfast_scheduler::owner;
 use serde::Deserialize;
 use serde::de::value::{Error, StrDeserializer};
 
+const MIN_MEMORY_BYTES: u64 = 128 << 20;
+
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "coordinator")]
 pub struct Settings {
@@ -197,22 +199,27 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = 2048)]
     pub planning_queue: usize,
 
-    /// Memory for the lists of files, the footers and the stages of all queries that are being planned. More are refused with 429.
-    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "4GiB")]
-    pub planning_memory: u64,
+    /// The memory of the whole process, from which its limits and the sizes of its caches follow. No more counts than the
+    /// machine or container has. Give all coordinators the same. [default: up to 8GiB]
+    #[arg(long, value_name = "BYTES", value_parser = parse_memory)]
+    pub memory: Option<u64>,
+
+    /// Memory for the lists of files, the footers and the stages of all queries that are being planned. More are refused with 429. [default: half of --memory]
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
+    planning_memory: Option<u64>,
 
     /// Memory for the texts, plans and stages of the queries that one coordinator runs or has queued. A user gets up to
-    /// half, and is then refused with 429. Give all coordinators the same.
-    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "2GiB")]
-    pub live_query_memory: u64,
+    /// half, and is then refused with 429. Give all coordinators the same. [default: a quarter of --memory]
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
+    live_query_memory: Option<u64>,
 
-    /// Memory for the plans and the results that are kept for later queries.
-    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "128MiB")]
-    pub reuse_memory: u64,
+    /// Memory for the plans and the results that are kept for later queries. [default: 1/64 of --memory]
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
+    reuse_memory: Option<u64>,
 
-    /// Memory for the logs of recently served queries.
-    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "256MiB")]
-    pub log_cache_bytes: u64,
+    /// Memory for the logs of recently served queries. [default: 1/32 of --memory]
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
+    log_cache_bytes: Option<u64>,
 
     #[command(flatten)]
     pub planner: PlannerSettings,
@@ -229,6 +236,22 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub(crate) fn planning_memory(&self) -> u64 {
+        self.planning_memory.unwrap_or(holdfast_memory::PLANNING.bytes())
+    }
+
+    pub(crate) fn live_query_memory(&self) -> u64 {
+        self.live_query_memory.unwrap_or(holdfast_memory::LIVE_QUERIES.bytes())
+    }
+
+    pub(crate) fn reuse_memory(&self) -> u64 {
+        self.reuse_memory.unwrap_or(holdfast_memory::REUSE.bytes())
+    }
+
+    pub(crate) fn log_cache_bytes(&self) -> u64 {
+        self.log_cache_bytes.unwrap_or(holdfast_memory::LOGS.bytes())
+    }
+
     pub(crate) fn deletion_delay(&self) -> Duration {
         Duration::from_secs(self.deletion_delay_seconds.unwrap_or((self.retention_seconds / 4).min(3600)))
     }
@@ -267,6 +290,13 @@ impl Settings {
 
 fn defaults() -> owner::Settings {
     owner::Settings::default()
+}
+
+fn parse_memory(text: &str) -> Result<u64, String> {
+    match parse_bytes(text).map_err(|error| error.to_string())? {
+        bytes if bytes < MIN_MEMORY_BYTES => Err(format!("a coordinator needs at least {}MiB", MIN_MEMORY_BYTES >> 20)),
+        bytes => Ok(bytes),
+    }
 }
 
 fn three_numbers(text: &str) -> Result<[u64; 3], &'static str> {

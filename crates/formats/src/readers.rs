@@ -16,8 +16,6 @@ use crate::hive::Hive;
 use crate::iceberg::{Iceberg, Wanted};
 use crate::{Definition, refuse_overlap};
 
-const FOOTER_CACHE_BYTES: u64 = 256 << 20;
-
 /// The readers of each table format, with their caches.
 #[derive(Clone, Debug)]
 pub struct Readers {
@@ -31,7 +29,7 @@ pub struct Readers {
 
 impl Readers {
     pub fn new(storage: Storage, store: Option<Address>) -> Self {
-        let footers = Footers::new(storage.clone(), FOOTER_CACHE_BYTES);
+        let footers = Footers::new(storage.clone(), holdfast_memory::FOOTERS.bytes());
         let hive = Hive::new(footers.clone(), store.clone());
         Self {
             folders: Folders::new(storage.clone()),

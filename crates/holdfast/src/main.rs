@@ -26,9 +26,9 @@ enum Command {
     /// Run a whole cluster on this machine, and replace the nodes that exit
     Up(up::Settings),
     /// Run one coordinator: it accepts, schedules and serves queries
-    Coordinator(node::Settings<holdfast_coordinator::Settings>),
+    Coordinator(Box<node::Settings<holdfast_coordinator::Settings>>),
     /// Run one worker: it runs tasks and holds their outputs
-    Worker(node::Settings<holdfast_worker::Settings>),
+    Worker(Box<node::Settings<holdfast_worker::Settings>>),
     /// Begin a warehouse: a catalog of writable tables in a folder or a bucket
     Init(init::Settings),
     /// Run SQL from an argument, a file, standard input or an interactive shell
@@ -68,8 +68,8 @@ fn run() -> anyhow::Result<ExitCode> {
     let matches = settings::parse(&command, std::env::args_os().collect()).unwrap_or_else(|error| error.exit());
     match Command::from_arg_matches(&matches)? {
         Command::Up(settings) => on_this_thread(up::run(settings, up::NodeArguments::new(&command, &matches))),
-        Command::Coordinator(settings) => node::run(settings, |_| None, holdfast_coordinator::run),
-        Command::Worker(settings) => node::run(settings, |it| Some(it.network_threads()), holdfast_worker::run),
+        Command::Coordinator(settings) => node::run(*settings, |_| None, holdfast_coordinator::run),
+        Command::Worker(settings) => node::run(*settings, |it| Some(it.network_threads()), holdfast_worker::run),
         Command::Init(settings) => on_this_thread(init::run(settings)),
         Command::Sql(settings) => on_this_thread(client::sql(settings)),
         Command::Attach(settings) => on_this_thread(client::attach(settings)),

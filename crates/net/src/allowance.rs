@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use holdfast_memory::SharedPart;
 use holdfast_protocol::{ErrorCode, QueryError};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -31,6 +32,10 @@ pub struct Charge {
 impl Allowance {
     pub fn new(bytes_per_user: usize, bytes: usize) -> Self {
         Self { bytes_per_user, all: Arc::new(Semaphore::new(bytes)), users: Mutex::default() }
+    }
+
+    pub fn of(part: SharedPart) -> Self {
+        Self::new(part.per_user.bytes() as usize, part.all.bytes() as usize)
     }
 
     /// Waits a while for room. What is larger than a user's part takes all of it.

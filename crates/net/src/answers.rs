@@ -8,9 +8,6 @@ use hyper::body::Body;
 use crate::allowance::SMALL_BYTES;
 use crate::{Allowance, ApiError};
 
-const USER_BYTES: usize = 64 << 20;
-const ALL_BYTES: usize = 256 << 20;
-
 /// Marks an answer whose body is covered by an allowance of its own.
 #[derive(Clone, Copy)]
 pub struct Paid;
@@ -19,7 +16,7 @@ pub(crate) struct Answers(Allowance);
 
 impl Answers {
     pub fn new() -> Self {
-        Self(Allowance::new(USER_BYTES, ALL_BYTES))
+        Self(Allowance::of(holdfast_memory::UNREAD_ANSWERS))
     }
 
     /// The same answer if the user has room for it. One that is streamed is made only as fast as it is read.

@@ -17,14 +17,11 @@ pub const MAX_BODY_BYTES: usize = 4 << 20;
 /// too large is read and thrown away, up to this size.
 const MAX_DISCARDED_BYTES: usize = 64 << 20;
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
-/// Of the requests with a body that have not been dealt with. A node holds several copies of each.
-const USER_BYTES: usize = 64 << 20;
-const ALL_BYTES: usize = 256 << 20;
 /// What a request takes besides its text.
 const OVERHEAD_BYTES: usize = 16 << 10;
 
 pub(crate) fn allowance() -> Arc<Allowance> {
-    Arc::new(Allowance::new(USER_BYTES, ALL_BYTES))
+    Arc::new(Allowance::of(holdfast_memory::BODIES))
 }
 
 /// Who pays for a request's body. The charge lasts as long as any copy of the request's sender does.

@@ -13,6 +13,7 @@
 {{- $machines := $isStable | ternary $.Values.stable $.Values.spot }}
 {{- $settings := dict
   "stable" $isStable
+  "memory" (printf "%dMiB" (mulf $size.memoryGiB 1024 | int))
   "ledger" (include "holdfast.ledger" $) | merge (deepCopy $shared) }}
 ---
 apiVersion: apps/v1

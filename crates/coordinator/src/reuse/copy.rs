@@ -15,8 +15,7 @@ use tokio::time::timeout;
 use super::ResultReuse;
 use super::results::{KeptPages, KeptResult};
 
-/// For all copies through the store together. Each counts as its size, within the next two bounds.
-pub(super) const COPYING_BYTES: usize = 128 << 20;
+/// A copy through the store counts as its size, within these two bounds.
 const LEAST_COPY_BYTES: u64 = 512 << 10;
 const MOST_COPY_BYTES: u64 = 48 << 20;
 /// About what a copy through the store takes.
@@ -26,6 +25,11 @@ const MS_PER_PAGE: u64 = 2;
 const ALWAYS_WORTH_MS: u64 = 100;
 /// Beyond the time that a run would take.
 const PATIENCE: Duration = Duration::from_secs(10);
+
+/// For all copies through the store together. The largest always fits.
+pub(super) fn copying_bytes() -> usize {
+    holdfast_memory::COPIED_RESULTS.bytes().max(MOST_COPY_BYTES) as usize
+}
 
 /// Whether one coordinator could copy these pages in less time than the fleet took to make them.
 pub(super) fn is_worth_copying(bytes: u64, pages: u64, execution_ms: u64) -> bool {

@@ -41,6 +41,6 @@ pub struct ResultReuse {
 
 impl ResultReuse {
     pub fn new(node: Arc<NodeContext>, queries: Arc<Queries>, pages: Arc<PageReader>) -> Self {
-        Self { results: KeptResults::new(node.settings.reuse_memory / 2), node, queries, pages }
+        Self { results: KeptResults::new(node.settings.reuse_memory() / 2), node, queries, pages }
     }
 }

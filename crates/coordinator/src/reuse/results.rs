@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
-use super::copy::COPYING_BYTES;
+use super::copy::copying_bytes;
 use super::ranked::RankedCache;
 
 /// What an entry takes besides its pages.
@@ -206,7 +206,7 @@ impl KeptResults {
         let known = Mutex::new(Known { kept: RankedCache::new(capacity_bytes as usize), runs: HashMap::new() });
         Arc::new(Self {
             known,
-            copying: Semaphore::new(COPYING_BYTES),
+            copying: Semaphore::new(copying_bytes()),
             slow_peers: SilentPeers::new(AVOID_SLOW_PEER_FOR),
         })
     }

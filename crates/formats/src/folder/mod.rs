@@ -49,9 +49,6 @@ const FOOTERS_WORTH_PACKING: usize = 64;
 /// A pack is waited for about as long as it would take to do without.
 const PACK_PATIENCE: Duration = Duration::from_secs(1);
 const PACK_PATIENCE_PER_FILE: Duration = Duration::from_micros(500);
-const SNAPSHOT_CACHE_BYTES: u64 = 256 << 20;
-/// For the footers that belong to no snapshot yet.
-const LOADING_BYTES: u64 = 256 << 20;
 /// Of a folder with more files than this, only a sample of the footers is kept.
 const MOST_FOOTERS: usize = 100_000;
 const REMEMBERED_TABLES: u64 = 1_000;
@@ -94,7 +91,10 @@ impl Folders {
         let weigh =
             |_: &Address, snapshot: &Arc<FolderSnapshot>| snapshot.memory_bytes().try_into().unwrap_or(u32::MAX);
         let weigh_loading = |_: &Address, (_, bytes): &(_, usize)| {
-            (LOADING_BYTES / REMEMBERED_TABLES).max(*bytes as u64).try_into().unwrap_or(u32::MAX)
+            (holdfast_memory::LOADING_FOLDERS.bytes() / REMEMBERED_TABLES)
+                .max(*bytes as u64)
+                .try_into()
+                .unwrap_or(u32::MAX)
         };
         Self {
             reader: FooterReader::new(storage.clone()),
@@ -102,9 +102,9 @@ impl Folders {
             reads: Arc::new(Semaphore::new(CONCURRENT_FOOTERS)),
             decoders: Arc::new(Semaphore::new(CONCURRENT_DECODERS)),
             packs: None,
-            latest: Cache::builder().max_capacity(SNAPSHOT_CACHE_BYTES).weigher(weigh).build(),
+            latest: Cache::builder().max_capacity(holdfast_memory::FOLDER_SNAPSHOTS.bytes()).weigher(weigh).build(),
             loading: Cache::builder()
-                .max_capacity(LOADING_BYTES)
+                .max_capacity(holdfast_memory::LOADING_FOLDERS.bytes())
                 .eviction_policy(EvictionPolicy::lru())
                 .weigher(weigh_loading)
                 .build(),

@@ -15,7 +15,6 @@ use iceberg::spec::{ManifestContentType, ManifestFile};
 use moka::future::Cache;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-const CACHE_BYTES: u64 = 64 << 20;
 /// Each append supersedes a run, and nothing else says so.
 const FORGET_AFTER: Duration = Duration::from_mins(5);
 const SMALL_MANIFEST_BYTES: i64 = 32 << 10;
@@ -53,7 +52,7 @@ impl Default for MergedRuns {
         let weigh = |_: &_, manifest: &Arc<Manifest>| manifest.memory_bytes().try_into().unwrap_or(u32::MAX);
         Self(
             Cache::builder()
-                .max_capacity(CACHE_BYTES)
+                .max_capacity(holdfast_memory::MERGED_MANIFESTS.bytes())
                 .weigher(weigh)
                 .time_to_idle(FORGET_AFTER)
                 .eviction_policy(moka::policy::EvictionPolicy::lru())

@@ -47,8 +47,6 @@ use holdfast_tables::footer::Footers;
 use holdfast_tables::shared_looks::SharedLooks;
 use holdfast_tables::storage::{Storage, parse_address};
 
-const SNAPSHOT_CACHE_BYTES: u64 = 128 << 20;
-
 /// The Iceberg snapshot that was pinned, if one was. Only a write has reason to ask.
 pub fn iceberg_snapshot_of(pinned: &dyn TableProvider) -> Option<&IcebergSnapshot> {
     (snapshot_of(pinned)? as &dyn Any).downcast_ref()
@@ -133,7 +131,8 @@ pub enum Wanted {
 impl Iceberg {
     pub fn new(storage: Storage, footers: Footers) -> Self {
         let weigh = |_: &_, snapshot: &Arc<IcebergSnapshot>| snapshot.memory_bytes().try_into().unwrap_or(u32::MAX);
-        let snapshots = Cache::builder().max_capacity(SNAPSHOT_CACHE_BYTES).weigher(weigh).build();
+        let snapshots =
+            Cache::builder().max_capacity(holdfast_memory::ICEBERG_SNAPSHOTS.bytes()).weigher(weigh).build();
         Self {
             manifests: Manifests::new(storage.clone()),
             merged_runs: Default::default(),

@@ -85,6 +85,10 @@ pub struct Settings {
     #[arg(long, value_name = "N")]
     worker_cores: Option<NonZero<usize>>,
 
+    /// The memory of each coordinator. [default: up to 8GiB]
+    #[arg(long, value_name = "BYTES")]
+    coordinator_memory: Option<String>,
+
     /// The memory of each worker.
     #[arg(long, value_name = "BYTES", default_value = "4GiB")]
     worker_memory: String,
@@ -191,6 +195,7 @@ async fn supervisors(
             .map(|(name, value)| format!("--{name}={value}"));
         let mut own = own.to_vec();
         own.push(format!("--added-catalog={}={}", warehouse::CATALOG, warehouse::url(&folder.warehouse())));
+        own.extend(settings.coordinator_memory.iter().map(|bytes| format!("--memory={bytes}")));
         own.extend((index < settings.stable_coordinators).then(|| "--stable".into()));
         (Role::Coordinator, own)
     });

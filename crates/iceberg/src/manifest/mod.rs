@@ -32,8 +32,6 @@ use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
 use holdfast_tables::storage::Storage;
 
-const CACHE_BYTES: u64 = 256 << 20;
-const COMMITS_CACHE_BYTES: u64 = 64 << 20;
 /// Nothing says that a manifest has been superseded. Without this, such manifests would fill the cache.
 const FORGET_AFTER: Duration = Duration::from_mins(20);
 const COMMITS_FORGET_AFTER: Duration = Duration::from_mins(1);
@@ -219,7 +217,7 @@ fn new_cache(bytes: u64, forget_after: Duration) -> Cache<Key, Arc<Manifest>> {
 
 impl Manifests {
     pub fn new(storage: Storage) -> Self {
-        Self::with_capacity(storage, CACHE_BYTES)
+        Self::with_capacity(storage, holdfast_memory::MANIFESTS.bytes())
     }
 
     pub fn with_capacity(storage: Storage, cache_bytes: u64) -> Self {
@@ -230,7 +228,7 @@ impl Manifests {
     /// it, so otherwise the reads would grow with the square of the queue.
     pub fn for_commits(storage: Storage) -> Self {
         static CACHE: LazyLock<Cache<Key, Arc<Manifest>>> =
-            LazyLock::new(|| new_cache(COMMITS_CACHE_BYTES, COMMITS_FORGET_AFTER));
+            LazyLock::new(|| new_cache(holdfast_memory::MANIFESTS_OF_COMMITS.bytes(), COMMITS_FORGET_AFTER));
         Self { storage, cache: CACHE.clone(), is_for_commits: true }
     }
 

@@ -14,8 +14,6 @@ use object_store::path::Path;
 use super::objects::{self, Place};
 use crate::LedgerError;
 
-/// Several hundred of the largest pieces.
-const CACHED_BYTES: u64 = 16 << 20;
 /// What the smallest piece counts as, for its key and the cache's own records.
 const LEAST_PIECE_BYTES: usize = 1 << 10;
 
@@ -27,7 +25,7 @@ pub struct ResultsReader {
 impl ResultsReader {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
         let pieces = Cache::builder()
-            .max_capacity(CACHED_BYTES)
+            .max_capacity(holdfast_memory::ARCHIVE_RESULTS.bytes())
             .weigher(|_, piece: &Bytes| piece.len().max(LEAST_PIECE_BYTES) as u32)
             .eviction_policy(EvictionPolicy::lru());
         Self { store, pieces: pieces.build() }

@@ -21,9 +21,6 @@ use super::manifest::RunInfo;
 use super::objects::{self, Place};
 use crate::{LedgerError, keys};
 
-/// Enough for the filters of 100 million random ids.
-const CACHED_FOOTER_BYTES: u64 = 256 << 20;
-const CACHED_BLOCK_BYTES: u64 = 8 << 20;
 /// Of each run, the filters of so many tables are fetched before any query needs them.
 const PREFETCHED_TABLES: usize = 4;
 
@@ -120,7 +117,11 @@ fn end_of(prefix: &str) -> String {
 
 impl RunReader {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, footers: cache(CACHED_FOOTER_BYTES), blocks: cache(CACHED_BLOCK_BYTES) }
+        Self {
+            store,
+            footers: cache(holdfast_memory::ARCHIVE_FOOTERS.bytes()),
+            blocks: cache(holdfast_memory::ARCHIVE_BLOCKS.bytes()),
+        }
     }
 
     /// False if the run's index is in memory, and the key is outside all its tables.

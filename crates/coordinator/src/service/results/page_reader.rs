@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::Shared;
+use holdfast_memory::{OPEN_PAGE_OBJECTS, PAGES_AHEAD};
 use holdfast_net::{Allowance, Charge, User};
 use holdfast_protocol::{AttemptId, ErrorCode, PageLookup, QueryError, QueryId, QueryLog};
 use holdfast_shuffle::{Page, PageObject};
@@ -20,19 +21,10 @@ use tokio_util::task::AbortOnDropHandle;
 /// A client asks for one page at a time, so this much is fetched meanwhile to hide the store's latency.
 const AHEAD_OF_READER_BYTES: usize = 32 << 20;
 const MOST_PAGES_AHEAD: u64 = 32;
-/// For all readers together.
-const AHEAD_BYTES: usize = 96 << 20;
 /// What the smallest page counts as, which bounds the number of fetches.
 const LEAST_PAGE_BYTES: usize = 512 << 10;
-const OPEN_OBJECTS_BYTES: u64 = 256 << 20;
 /// What the smallest open object counts as.
 const LEAST_OBJECT_BYTES: usize = 256 << 10;
-/// Of the pages that have been asked for and that their clients have not read yet.
-const USER_BYTES: usize = 256 << 20;
-const ALL_BYTES: usize = 640 << 20;
-/// Of the logs of ended queries that requests are holding.
-const USER_LOG_BYTES: usize = 128 << 20;
-const ALL_LOG_BYTES: usize = 384 << 20;
 const KEPT_FOR: Duration = Duration::from_secs(20);
 
 pub struct PageReader {
@@ -56,17 +48,18 @@ struct Ahead {
 impl PageReader {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
         let objects = Cache::builder()
-            .max_capacity(OPEN_OBJECTS_BYTES)
+            .max_capacity(OPEN_PAGE_OBJECTS.bytes())
             .weigher(|_, object: &PageObject| object.own_bytes().max(LEAST_OBJECT_BYTES).try_into().unwrap_or(u32::MAX))
             .eviction_policy(EvictionPolicy::lru());
-        let (ahead_bytes, unread) = (Arc::new(Semaphore::new(AHEAD_BYTES)), Allowance::new(USER_BYTES, ALL_BYTES));
+        let (ahead_bytes, unread) =
+            (Arc::new(Semaphore::new(PAGES_AHEAD.bytes() as usize)), Allowance::of(holdfast_memory::UNREAD_PAGES));
         Self {
             store,
             objects: objects.time_to_idle(KEPT_FOR).build(),
             ahead: Mutex::default(),
             ahead_bytes,
             unread,
-            held_logs: Allowance::new(USER_LOG_BYTES, ALL_LOG_BYTES),
+            held_logs: Allowance::of(holdfast_memory::HELD_LOGS),
         }
     }
 
@@ -87,7 +80,7 @@ impl PageReader {
             Some(page) => page,
             None => self.fetch(log, number).await?,
         };
-        let bytes = page.ipc.len().clamp(LEAST_PAGE_BYTES, AHEAD_BYTES);
+        let bytes = page.ipc.len().clamp(LEAST_PAGE_BYTES, PAGES_AHEAD.bytes() as usize);
         // The window opens with the page number, so that a glance at the first page costs few requests.
         let window = ((AHEAD_OF_READER_BYTES / bytes) as u64).min(MOST_PAGES_AHEAD).min(4 * (number + 1));
         for next in number + 1..log.published_pages().min(number + 1 + window) {
@@ -157,7 +150,7 @@ async fn the_open_objects_are_bounded_by_their_bytes() {
 
     let reader = PageReader::new(Arc::new(object_store::memory::InMemory::new()));
     let (task, attempt) = (TaskId { stage: StageId(0), index: 0 }, Attempt { epoch: Epoch::FIRST, number: 0 });
-    let (output, inline) = (AttemptId { task, attempt }, Some(vec![0; OPEN_OBJECTS_BYTES as usize / 4].into()));
+    let (output, inline) = (AttemptId { task, attempt }, Some(vec![0; OPEN_PAGE_OBJECTS.bytes() as usize / 4].into()));
     let segment = Segment { output, pages: 0, rows: 0, inline };
     for number in 0..10 {
         let query: QueryId = format!("q{number}").parse().unwrap();

@@ -48,9 +48,9 @@ impl Submissions {
         deferred: Deferred,
     ) -> std::io::Result<Self> {
         let settings = &node.settings;
-        let floor_bytes = settings.planning_memory as usize / 2;
+        let floor_bytes = settings.planning_memory() as usize / 2;
         let planning = || Planning::new(settings.planning_threads.into(), settings.planning_queue, floor_bytes);
-        let (planning, plans) = ([planning()?, planning()?], Plans::new(settings.reuse_memory / 2));
+        let (planning, plans) = ([planning()?, planning()?], Plans::new(settings.reuse_memory() / 2));
         Ok(Self { node, queries, own_ids, reuse, planning, plans, deferred, in_doubt: InDoubt::default() })
     }
 
