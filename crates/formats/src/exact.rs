@@ -5,22 +5,21 @@ use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::Accumulator;
 use datafusion::scalar::ScalarValue;
 use holdfast_connector::ExactStatistic;
-use holdfast_tables::footer::Footer;
+use holdfast_tables::description::FileDescription;
 use holdfast_tables::prune::{Bounds, has_exact_bounds};
 
-/// Parquet allows a bound that is no value of its column. These writers store real values, unless those are bytes.
-const EXACT_WRITERS: [&str; 5] = ["parquet-mr", "parquet-cpp-arrow", "parquet-rs", "DuckDB", "holdfast"];
-
-/// Computes a statistic from the row counts of all row groups in `footers`, and each column's bounds in them.
-pub fn from_footers<'a>(
+/// Computes a statistic from the row counts of all extents of `files`, and each column's bounds in them.
+pub fn from_descriptions<'a>(
     statistic: ExactStatistic,
-    mut footers: impl Iterator<Item = &'a Footer>,
+    mut files: impl Iterator<Item = &'a dyn FileDescription> + Clone,
     rows: &UInt64Array,
     bounds: &[Bounds],
 ) -> Option<ScalarValue> {
-    let is_exact = |footer: &Footer| EXACT_WRITERS.iter().any(|writer| footer.writer().starts_with(writer));
+    if !files.clone().all(FileDescription::has_exact_rows) {
+        return None;
+    }
     let mut of_column = |column: usize| {
-        let bounds = bounds.get(column).filter(|_| footers.all(is_exact))?;
+        let bounds = bounds.get(column).filter(|_| files.all(FileDescription::has_exact_bounds))?;
         let non_nulls = rows.values().iter().zip(&bounds.nulls).map(|(rows, nulls)| rows.checked_sub(nulls?));
         Some((bounds, non_nulls))
     };
@@ -47,7 +46,7 @@ fn extreme(
     bounds: &ArrayRef,
     non_nulls: impl Iterator<Item = Option<u64>>,
 ) -> Option<ScalarValue> {
-    // A row group without a bound may hold any value, unless all its rows are NULL.
+    // An extent without a bound may hold any value, unless all its rows are NULL.
     let is_complete = non_nulls.enumerate().all(|(group, count)| bounds.is_valid(group) || count == Some(0));
     if !(has_exact_bounds(bounds.data_type()) && is_complete) {
         return None;

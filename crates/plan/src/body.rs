@@ -223,7 +223,8 @@ pub struct Assignment {
 impl Assignment {
     /// Returns the files that the task is known to read. One may come several times.
     pub fn files(&self) -> impl Iterator<Item = &PinnedFile> {
-        let of_splits = self.splits.iter().flat_map(|(_, splits)| splits.iter()).map(|split| &split.file.pinned);
+        let of_splits = self.splits.iter().flat_map(|(_, splits)| splits.iter());
+        let of_splits = of_splits.filter(|split| split.handle().is_none()).map(|split| &split.file.pinned);
         of_splits.chain(self.manifests.iter().map(|manifest| &manifest.file)).chain(&self.probed_file)
     }
 }

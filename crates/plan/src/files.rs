@@ -7,7 +7,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_tables::file::PinnedFile;
+use holdfast_tables::file::{PinnedFile, Version};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -58,6 +58,11 @@ impl Files {
             Self::Listed(splits) => Some(splits),
             Self::Manifests(_) => None,
         }
+    }
+
+    /// Whether two reads may give different rows, because they come from a source that pins no snapshot.
+    pub fn are_volatile(&self) -> bool {
+        self.listed().into_iter().flatten().any(|split| split.file.pinned.version == Version::Source(None))
     }
 
     /// An estimate, before filters and deletes.

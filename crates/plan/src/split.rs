@@ -1,4 +1,4 @@
-//! A split: some row groups of one version of one file.
+//! A split: some extents of one version of one file, or a handle to rows that are in no file.
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -9,7 +9,10 @@ use arrow::array::{AsArray, BinaryViewArray, RecordBatch, StringViewArray, UInt3
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
 use datafusion::common::{Result, internal_datafusion_err};
 use holdfast_protocol::codec;
-use holdfast_tables::file::{Constant, DataFile, DeleteKind, DeleteList, Deletes, Format, ManifestEntry, PinnedFile};
+pub use holdfast_tables::file::Extent;
+use holdfast_tables::file::{
+    Constant, DataFile, DeleteKind, DeleteList, Deletes, Format, ManifestEntry, PinnedFile, Version,
+};
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{MetadataColumn, TableColumn};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -17,19 +20,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Opening a file takes a task about as long as scanning this many stored bytes.
 pub const OPEN_COST_BYTES: u64 = 256 << 10;
-
-/// Stands for the row groups that start within `bytes`, so extents that do not overlap never share a row.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Extent {
-    pub bytes: Range<u64>,
-    pub rows: u64,
-}
-
-impl Extent {
-    fn len(&self) -> u64 {
-        self.bytes.end - self.bytes.start
-    }
-}
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Split {
@@ -39,9 +29,24 @@ pub struct Split {
 }
 
 impl Split {
+    /// Rows that the workers' reader of `source`, a name without a colon, gives for `handle`. The sizes are guesses.
+    ///
+    /// With a `snapshot`, equal splits must give the same rows on every attempt and in every query, or fail. Without one,
+    /// the scan is volatile, and nothing is reused. A handle is kept in the query's log, so it must hold no secret.
+    pub fn of_handle(source: &str, handle: &str, snapshot: Option<String>, rows: u64, bytes: u64) -> Self {
+        let (url, version) = (format!("{source}:{handle}"), Version::Source(snapshot));
+        let file = DataFile::new(PinnedFile { url, size: bytes, version, grant: None }, Format::Handle);
+        Self { file: Arc::new(file), extents: vec![Extent { bytes: 0..bytes, rows }] }
+    }
+
+    /// Its source and its handle, if it is no file.
+    pub fn handle(&self) -> Option<(&str, &str)> {
+        (self.file.format == Format::Handle).then(|| self.file.pinned.url.split_once(':'))?
+    }
+
     /// The stored size of all columns, whichever a query reads, so that every query groups a table into the same tasks.
     pub fn bytes(&self) -> u64 {
-        self.extents.iter().map(Extent::len).sum()
+        self.extents.iter().map(|extent| extent.bytes.end - extent.bytes.start).sum()
     }
 
     /// How many files are opened for it alone: its own, and one for each list of position deletes.
@@ -245,8 +250,6 @@ impl<'de> Deserialize<'de> for Splits {
 
 #[cfg(test)]
 mod tests {
-    use holdfast_tables::file::Version;
-
     use super::*;
 
     #[test]

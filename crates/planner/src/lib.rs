@@ -21,6 +21,7 @@ use holdfast_functions::Locale;
 use holdfast_partials::Survey;
 use holdfast_plan::body::text_schema;
 use holdfast_plan::graph::Graph;
+use holdfast_plan::graph::Kind;
 use holdfast_plan::write::count_schema;
 use holdfast_protocol::{
     Access, Change, Column, ErrorCode, Forecast, Optimization, OptimizationScope, PlanStep, QueryContext, QueryError,
@@ -54,7 +55,7 @@ pub struct Planned {
     pub access: Access,
     /// Whether the statement or one of its views calls `current_groups()`.
     pub reads_groups: bool,
-    /// See [`holdfast_sql::Analyzed::may_reuse`].
+    /// See [`holdfast_sql::Analyzed::may_reuse`]. It is also false if a scan is volatile.
     pub may_reuse: bool,
     /// See [`holdfast_sql::Analyzed::reads_clock`].
     pub reads_clock: bool,
@@ -112,6 +113,7 @@ async fn plan_in_scope(
         .await
         .map_err(|error| analyzed.access.conceal(holdfast_functions::classify(&error)))?;
     graph.disabled_optimizations = context.disabled_optimizations;
+    graph.may_reuse &= !graph.nodes.iter().any(|node| matches!(node.kind, Kind::Scan(_)) && node.volatile);
     if let Some(scope) = &context.reuse_scope
         && Optimization::PartialResultReuse.is_enabled()
     {
@@ -159,9 +161,9 @@ async fn plan_in_scope(
         forecasts: sendable_forecasts(forecasts),
         change: analyzed.change,
         reads_groups: analyzed.reads_groups,
-        may_reuse: analyzed.may_reuse,
+        may_reuse: graph.may_reuse,
         reads_clock: analyzed.reads_clock,
-        result_key: (analyzed.may_reuse && analyzed.mode == Mode::Run).then(|| ResultKey::of(graph)),
+        result_key: (graph.may_reuse && analyzed.mode == Mode::Run).then(|| ResultKey::of(graph)),
         access: analyzed.access,
     })
 }

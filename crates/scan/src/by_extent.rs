@@ -11,8 +11,6 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use holdfast_partials::Validity;
 use holdfast_plan::reuse::Comparison;
-use holdfast_plan::split::Split;
-use holdfast_tables::file::Format;
 use holdfast_tables::footer::RowGroup;
 
 use crate::ScanExec;
@@ -41,26 +39,11 @@ impl ScanExec {
     /// Executes the scan. `comparisons` are among its filters.
     pub fn by_extent(&self, comparisons: &[Comparison], batch_rows: usize) -> BoxStream<'static, Result<ScanEvent>> {
         let comparisons: Arc<[Comparison]> = comparisons.into();
-        let read = |run: &[Split]| {
-            let (exec, comparisons) = (Self { splits: run.into(), ..self.clone() }, comparisons.clone());
-            if run[0].file.format == Format::Parquet {
-                return of_parquet(Scan::new(exec, batch_rows), comparisons);
-            }
-            let extents = stream::iter(Vec::from_iter(run.iter().flat_map(Split::extents)));
-            let events = extents.flat_map(move |extent| {
-                let validity = comparisons.iter().map(|comparison| comparison.validity(None, 0)).collect();
-                let facts = ExtentFacts { validity, scanned_bytes: extent.bytes(), pruned_rows: 0 };
-                let rows = exec.read(&[extent], batch_rows).map_ok(ScanEvent::Rows);
-                stream::iter([Ok(ScanEvent::Extent(facts))]).chain(rows)
-            });
-            events.boxed()
-        };
-        let runs = self.splits.chunk_by(|a, b| a.file.format == b.file.format);
-        stream::iter(Vec::from_iter(runs.map(read))).flatten().boxed()
+        self.read_runs(|reader, scan| reader.read_by_extent(scan, comparisons.clone(), batch_rows))
     }
 }
 
-fn of_parquet(scan: Arc<Scan>, comparisons: Arc<[Comparison]>) -> BoxStream<'static, Result<ScanEvent>> {
+pub(crate) fn of_parquet(scan: Arc<Scan>, comparisons: Arc<[Comparison]>) -> BoxStream<'static, Result<ScanEvent>> {
     scan.take_over_head_start();
     let fetcher = scan.clone();
     let start = move |(extents, row_group): Step| {

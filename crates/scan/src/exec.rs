@@ -11,22 +11,19 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{DynamicFilterTracking, PhysicalExpr, split_conjunction};
 use datafusion::physical_plan::coop::make_cooperative;
+use datafusion::physical_plan::filter::batch_filter;
 use datafusion::physical_plan::filter_pushdown::{
     ChildPushdownResult, FilterPushdownPhase, FilterPushdownPropagation, PushedDown,
 };
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
-use futures::StreamExt;
-use futures::stream::{self, BoxStream};
 use holdfast_functions::failure::{Fallibility, physical_fallibility};
 use holdfast_plan::scan::{ColumnEstimate, ScanSpec};
 use holdfast_plan::split::Split;
-use holdfast_tables::file::Format;
 
+use crate::ScanReader;
 use crate::head_start::HeadStart;
-use crate::prefetch::Scan;
-use crate::{ScanReader, summary_rows};
 
 /// Gives the same rows in the same order each time that it is executed, but for those that a hint lets it drop.
 #[derive(Clone, Debug)]
@@ -116,13 +113,18 @@ impl ScanExec {
         self.spec.estimates[self.spec.output[column]]
     }
 
-    /// Reads some splits, which all have one format, with the reader of that format.
-    pub(crate) fn read(&self, splits: &[Split], batch_rows: usize) -> BoxStream<'static, Result<RecordBatch>> {
-        let exec = Self { splits: splits.into(), ..self.clone() };
-        match splits[0].file.format {
-            Format::Parquet => Scan::new(exec, batch_rows).into_stream(),
-            Format::SummaryRow => stream::once(async move { summary_rows::read(&exec) }).boxed(),
-        }
+    pub fn spec(&self) -> &ScanSpec {
+        &self.spec
+    }
+
+    pub fn splits(&self) -> &[Split] {
+        &self.splits
+    }
+
+    /// Makes the scan's output of rows that have all the spec's columns.
+    pub fn filter_and_project(&self, rows: RecordBatch) -> Result<RecordBatch> {
+        let passing = self.filters.iter().try_fold(rows, |rows, filter| batch_filter(&rows, filter))?;
+        Ok(passing.project(&self.spec.output)?)
     }
 
     fn over_columns_read(&self, expr: Arc<dyn PhysicalExpr>) -> Result<Arc<dyn PhysicalExpr>> {
@@ -192,9 +194,7 @@ impl ExecutionPlan for ScanExec {
     }
 
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let runs = self.splits.chunk_by(|a, b| a.file.format == b.file.format);
-        let readers: Vec<_> = runs.map(|run| self.read(run, context.session_config().batch_size())).collect();
-        let batches = stream::iter(readers).flatten();
+        let batches = self.read(context.session_config().batch_size());
         Ok(make_cooperative(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches))))
     }
 

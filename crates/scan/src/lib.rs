@@ -19,9 +19,11 @@ mod parquet;
 mod prefetch;
 mod read_ahead;
 mod skipping;
+mod split_reader;
 mod summary_rows;
 mod vector;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -50,6 +52,7 @@ use crate::fetch::convoys::Convoys;
 pub use crate::idle_cores::{IdleCores, SpareWork};
 pub use crate::read_ahead::{ExpectedScan, ReadAhead};
 use crate::skipping::indexes::IndexCache;
+pub use crate::split_reader::SplitReader;
 use holdfast_plan::scan::{ScanSpec, TableScanExec};
 use holdfast_plan::split::Split;
 use holdfast_store::gate::Gate;
@@ -79,6 +82,8 @@ pub struct ScanReader {
     io: Handle,
     idle_cores: Option<Arc<dyn IdleCores>>,
     accepted: Accepted,
+    /// The readers of handles, by the names of their sources.
+    sources: Arc<HashMap<String, Arc<dyn SplitReader>>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -143,7 +148,14 @@ impl ScanReader {
             io: Handle::current(),
             idle_cores: None,
             accepted: Accepted::default(),
+            sources: Arc::default(),
         }
+    }
+
+    /// The same reader, which has `reader` read the [handles](Split::of_handle) of this source.
+    pub fn with_source(mut self, source: &str, reader: Arc<dyn SplitReader>) -> Self {
+        Arc::make_mut(&mut self.sources).insert(source.to_owned(), reader);
+        self
     }
 
     /// The same reader, which takes its turns at the store by this attempt's priority, and notes there what it has read.

@@ -11,6 +11,7 @@ use datafusion::physical_plan::metrics::{Count, MetricBuilder};
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use holdfast_plan::reuse::Comparison;
 use holdfast_plan::split::Split;
 use holdfast_protocol::Optimization;
 use holdfast_sharing::{Priority, Shares};
@@ -21,13 +22,13 @@ use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::schema_of;
 use parking_lot::Mutex;
 
-use crate::ScanExec;
 use crate::exec::is_dynamic;
 use crate::filter::{Filters, Selection};
 use crate::head_start::Early;
 use crate::idle_cores::Backlog;
 use crate::parquet::row_group::{OpenFile, RowGroupReader, Wanted};
 use crate::skipping::strategy::{Strategist, Strategy};
+use crate::{ScanEvent, ScanExec, SplitReader, by_extent};
 use holdfast_store::gate::{Gate, Permit};
 
 /// A store takes longer to answer than a row group takes to decode, so many requests must be on their way at once.
@@ -35,6 +36,24 @@ pub(crate) const PREFETCH_FOOTERS: usize = 16;
 pub(crate) const PREFETCH_ROW_GROUPS: usize = 32;
 /// A scan may have this much, or else one row group, whatever other scans have taken of the worker's memory.
 const OWN_BYTES: u64 = 4 << 20;
+
+#[derive(Debug)]
+pub struct Parquet;
+
+impl SplitReader for Parquet {
+    fn read(&self, scan: ScanExec, batch_rows: usize) -> BoxStream<'static, Result<RecordBatch>> {
+        Scan::new(scan, batch_rows).into_stream()
+    }
+
+    fn read_by_extent(
+        &self,
+        scan: ScanExec,
+        comparisons: Arc<[Comparison]>,
+        batch_rows: usize,
+    ) -> BoxStream<'static, Result<ScanEvent>> {
+        by_extent::of_parquet(Scan::new(scan, batch_rows), comparisons)
+    }
+}
 
 pub struct Scan {
     pub(crate) exec: ScanExec,
@@ -119,7 +138,7 @@ impl Scan {
         let waiting = (!is_cached).then(|| self.exec.reader.columns.ticket().awaits_store());
         let accepted = self.exec.reader.accepted;
         let open = async move {
-            // Head starts and reading ahead also come here, without the choice of a reader in `ScanExec::read`.
+            // Head starts and reading ahead also come here, without the choice of a reader in `split_reader`.
             if data.format != Format::Parquet {
                 return Err(internal("only a Parquet file can be opened ahead of its scan"));
             }
@@ -129,7 +148,7 @@ impl Scan {
             };
             drop(waiting);
             footer.written.iter().try_for_each(|written| written.check(accepted))?;
-            spec.schema_check.iter().try_for_each(|check| check.apply(&data, &footer))?;
+            spec.schema_check.iter().try_for_each(|check| check.apply(&data, &*footer))?;
             let footer = if spec.ignores_statistics { Arc::new(footer.without_statistics()) } else { footer };
             OpenFile::keeping(spec.columns.clone(), data, (footer, whole))
         };

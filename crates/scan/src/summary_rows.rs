@@ -2,14 +2,24 @@
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
-use datafusion::physical_plan::filter::batch_filter;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use holdfast_protocol::Optimization;
 use holdfast_tables::schema::{TableColumn, schema_of};
 
-use crate::ScanExec;
+use crate::{ScanExec, SplitReader};
+
+#[derive(Debug)]
+pub struct SummaryRows;
+
+impl SplitReader for SummaryRows {
+    fn read(&self, scan: ScanExec, _: usize) -> BoxStream<'static, Result<RecordBatch>> {
+        stream::once(async move { rows(&scan) }).boxed()
+    }
+}
 
 /// A row for each of the scan's splits that passes its filters.
-pub fn read(exec: &ScanExec) -> Result<RecordBatch> {
+fn rows(exec: &ScanExec) -> Result<RecordBatch> {
     Optimization::SummaryRows.record(exec.splits.len());
     let values = |column: &TableColumn| {
         let of_splits =
@@ -19,6 +29,5 @@ pub fn read(exec: &ScanExec) -> Result<RecordBatch> {
     let columns = exec.spec.columns.iter().map(values).collect::<Result<_>>()?;
     let options = RecordBatchOptions::new().with_row_count(Some(exec.splits.len()));
     let rows = RecordBatch::try_new_with_options(schema_of(exec.spec.columns.iter()), columns, &options)?;
-    let passing = exec.filters.iter().try_fold(rows, |rows, filter| batch_filter(&rows, filter))?;
-    Ok(passing.project(&exec.spec.output)?)
+    exec.filter_and_project(rows)
 }

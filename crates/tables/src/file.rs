@@ -27,6 +27,8 @@ pub enum Version {
     ETag(String, i64),
     /// Stands for the Iceberg table and snapshot that added the file. The format forbids changing it, and has no ETag.
     Commit(i64, Metrics),
+    /// Of a [handle](Format::Handle): the source's own name for the state that it reads, or `None` if it pins none.
+    Source(Option<String>),
 }
 
 /// What an Iceberg manifest records of a file's contents. It identifies a file whose recorded size is wrong.
@@ -100,6 +102,9 @@ pub enum Format {
     Parquet,
     /// One row that stands for data files, and is not stored anywhere. Its values are the constants.
     SummaryRow,
+    /// No file, but rows that some other source gives, such as a database. The URL is that source's name, a colon, and
+    /// text that only its reader understands.
+    Handle,
 }
 
 /// Identifies a data file within one Iceberg snapshot, in far fewer bytes than its path.
@@ -129,6 +134,14 @@ pub struct ManifestEntry {
     pub id: EntryId,
     /// The row id of the file's first row, in a table that has row lineage.
     pub first_row_id: Option<i64>,
+}
+
+/// The smallest part of a file that a task reads. It stands for the row groups, or their like, that start within `bytes`,
+/// so extents that do not overlap never share a row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub bytes: Range<u64>,
+    pub rows: u64,
 }
 
 #[derive(Debug, PartialEq)]

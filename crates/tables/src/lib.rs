@@ -7,6 +7,7 @@ mod calendar;
 mod categories;
 pub mod clustering;
 pub mod convert;
+pub mod description;
 pub mod error;
 pub mod file;
 pub mod footer;

@@ -3,9 +3,9 @@
 use arrow::datatypes::{DataType, Fields};
 use serde::{Deserialize, Serialize};
 
+use crate::description::FileDescription;
 use crate::error::{Result, unreadable};
 use crate::file::DataFile;
-use crate::footer::Footer;
 use crate::schema::{TableColumn, children};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,15 +15,15 @@ pub struct SchemaCheck {
 }
 
 impl SchemaCheck {
-    pub fn apply(&self, file: &DataFile, footer: &Footer) -> Result<()> {
-        let fields = footer.table_fields();
+    pub fn apply(&self, file: &DataFile, description: &dyn FileDescription) -> Result<()> {
+        let fields = description.table_fields();
         self.declared.iter().try_for_each(|column| check_declared(file, &fields, column))
     }
 }
 
 /// Spark's own schema of the file, as JSON, if that may have an interval. The file stores those as bare integers.
-pub fn spark_schema(footer: &Footer) -> Option<&str> {
-    footer.property("org.apache.spark.sql.parquet.row.metadata").filter(|json| json.contains("\"interval "))
+pub fn spark_schema(description: &dyn FileDescription) -> Option<&str> {
+    description.property("org.apache.spark.sql.parquet.row.metadata").filter(|json| json.contains("\"interval "))
 }
 
 fn check_declared(file: &DataFile, fields: &Fields, column: &TableColumn) -> Result<()> {

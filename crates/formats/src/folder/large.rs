@@ -12,9 +12,9 @@ use datafusion::common::Statistics;
 use holdfast_connector::snapshot::{FileSchema, Found, Search, Snapshot};
 use holdfast_plan::split::keep_by_constants;
 use holdfast_protocol::codec;
+use holdfast_tables::description::FileDescription;
 use holdfast_tables::error::Result;
-use holdfast_tables::file::{DataFile, Format, PinnedFile};
-use holdfast_tables::footer::Footer;
+use holdfast_tables::file::{DataFile, PinnedFile};
 use holdfast_tables::schema::TableColumn;
 use holdfast_tables::schema_check::spark_schema;
 use itertools::Itertools;
@@ -32,7 +32,7 @@ const SAMPLED_FOOTERS: usize = 1024;
 pub struct Layout(u128);
 
 impl Layout {
-    pub fn of(footer: &Footer) -> Self {
+    pub fn of(footer: &dyn FileDescription) -> Self {
         Self(xxh3_128(format!("{:?}", (footer.table_fields(), spark_schema(footer), footer.writer())).as_bytes()))
     }
 }
@@ -62,21 +62,22 @@ impl LargeFolder {
         files: Vec<PinnedFile>,
         layouts: &[Layout],
         sampled: &[usize],
-        footers: Vec<Arc<Footer>>,
+        footers: Vec<Arc<dyn FileDescription>>,
     ) -> Result<Self> {
         let examples: HashMap<_, _> = sampled.iter().map(|position| layouts[*position]).zip(&footers).collect();
         // Neighbours of one layout in one folder have the same partitions.
         let runs = files.iter().zip(layouts).dedup_by_with_count(|a, b| a.1 == b.1 && are_siblings(a.0, b.0));
-        let folders = runs.map(|(count, (first, layout))| (first, count, examples[layout])).collect_vec();
+        let folders = runs.map(|(count, (first, layout))| (first, count, examples[layout].as_ref())).collect_vec();
         let mut partitions =
-            folders.iter().map(|(first, _, like)| snapshot::partitions(prefix, first, like)).collect_vec();
+            folders.iter().map(|(first, _, like)| snapshot::partitions(prefix, first, *like)).collect_vec();
         let columns = snapshot::columns(prefix, &footers, &mut partitions)?;
-        let mut constants = Vec::new();
+        let mut shared = Vec::new();
         for ((first, count, like), partitions) in folders.into_iter().zip(&partitions) {
-            constants.push(std::iter::repeat_n(snapshot::constants(first, like, partitions, &columns)?, count));
+            let of_folder = snapshot::constants(first, like, partitions, &columns)?;
+            shared.push(std::iter::repeat_n((of_folder, like.format()), count));
         }
-        let data = |(file, constants)| Arc::new(DataFile { constants, ..DataFile::new(file, Format::Parquet) });
-        let files: Arc<[_]> = files.into_iter().zip(constants.into_iter().flatten()).map(data).collect();
+        let data = |(file, (constants, format))| Arc::new(DataFile { constants, ..DataFile::new(file, format) });
+        let files: Arc<[_]> = files.into_iter().zip(shared.into_iter().flatten()).map(data).collect();
 
         let sample = sampled.iter().map(|position| files[*position].clone()).zip(footers).collect();
         let sample = Arc::new(FolderSnapshot::of_files(columns, sample));

@@ -10,6 +10,8 @@ mod spark;
 mod spelling;
 mod staging;
 mod streaming_sink;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -19,6 +21,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use holdfast_connector::snapshot::Snapshot;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
+use holdfast_tables::description::FileDescription;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::file::PinnedFile;
 use holdfast_tables::footer::Footer;
@@ -53,7 +56,7 @@ const PACK_PATIENCE_PER_FILE: Duration = Duration::from_micros(500);
 const MOST_FOOTERS: usize = 100_000;
 const REMEMBERED_TABLES: u64 = 1_000;
 
-type KnownFooters = HashMap<PinnedFile, Arc<Footer>>;
+type KnownFooters = HashMap<PinnedFile, Arc<dyn FileDescription>>;
 
 #[derive(Clone, Debug)]
 pub struct Folders {
@@ -124,7 +127,7 @@ impl Folders {
                 earlier.url.starts_with(folder) && files.binary_search_by(|file| file.url.cmp(&earlier.url)).is_err()
             };
             folder == format!("{location}/")
-                || self.latest.get(location).is_some_and(|latest| latest.footers().any(|it| is_lost(&it.file)))
+                || self.latest.get(location).is_some_and(|latest| latest.descriptions().any(|it| is_lost(it.file())))
         };
         staging::check(&staged, &files, may_have_lost_files)?;
         Ok(match files.len() {
@@ -140,7 +143,7 @@ impl Folders {
         let (sampled, prefix) = (LargeFolder::sample(&layouts), format!("{location}/"));
         let reads = Vec::from_iter(sampled.iter().map(|position| self.read_footer(files[*position].clone())));
         let footers =
-            stream::iter(reads).buffered(CONCURRENT_FOOTERS).map_ok(|it| Arc::new(it.0)).try_collect().await?;
+            stream::iter(reads).buffered(CONCURRENT_FOOTERS).map_ok(|it| Arc::new(it.0) as _).try_collect().await?;
         off_thread(move || LargeFolder::new(&prefix, files, &layouts, &sampled, footers)).await
     }
 
@@ -169,7 +172,7 @@ impl Folders {
     }
 
     async fn pin_with_footers(&self, location: &Address, files: Vec<PinnedFile>) -> Result<Arc<FolderSnapshot>> {
-        let has_these_files = |snapshot: &Arc<FolderSnapshot>| snapshot.footers().map(|it| &it.file).eq(&files);
+        let has_these_files = |snapshot: &Arc<FolderSnapshot>| snapshot.descriptions().map(|it| it.file()).eq(&files);
         if let Some(latest) = self.latest.get(location).filter(has_these_files) {
             return Ok(latest);
         }
@@ -181,7 +184,9 @@ impl Folders {
         }
         // A plan that is stopped, perhaps for the size of these very footers, leaves none behind.
         let mut loading = std::mem::take(&mut *left);
-        loading.known.extend(latest.iter().flat_map(|it| it.footers()).map(|it| (it.file.clone(), Arc::clone(it))));
+        loading
+            .known
+            .extend(latest.iter().flat_map(|it| it.descriptions()).map(|it| (it.file().clone(), Arc::clone(it))));
         let known =
             self.load_footers(location, &files, &mut loading).await.map(|()| std::mem::take(&mut loading.known));
         self.loading.insert(location.clone(), (lock.clone(), loading.memory_bytes()));
@@ -208,7 +213,7 @@ impl Folders {
         {
             let patience = PACK_PATIENCE + PACK_PATIENCE_PER_FILE * wanted.len() as u32;
             match tokio::time::timeout(patience, pack.footers(wanted)).await {
-                Ok(Ok(footers)) => known.extend(footers.into_iter().map(|it| (it.file.clone(), Arc::new(it)))),
+                Ok(Ok(footers)) => known.extend(footers.into_iter().map(|it| (it.file.clone(), Arc::new(it) as _))),
                 Ok(Err(error)) => tracing::warn!(%location, %error, "could not read the table's packed footers"),
                 Err(_) => tracing::warn!(%location, "gave up waiting for the table's packed footers"),
             }

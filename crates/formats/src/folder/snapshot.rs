@@ -1,4 +1,4 @@
-//! One listing of a folder, with the schema and the bounds that its footers and paths add up to.
+//! One listing of a folder, with the schema and the bounds that its files' descriptions and paths add up to.
 
 use std::sync::Arc;
 
@@ -11,9 +11,9 @@ use holdfast_connector::snapshot::{FileSchema, Found, Pruned, Search, Snapshot};
 use holdfast_plan::split::{Extent, Split};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::convert::Conversion;
+use holdfast_tables::description::FileDescription;
 use holdfast_tables::error::{Result, corrupt, unsupported};
-use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile, Version};
-use holdfast_tables::footer::Footer;
+use holdfast_tables::file::{Constant, DataFile, PinnedFile, Version};
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{TableColumn, field_id, null, widen};
 use holdfast_tables::schema_check::spark_schema;
@@ -29,49 +29,51 @@ type Partitions = Vec<(String, Option<String>)>;
 
 #[derive(Debug)]
 struct File {
-    footer: Arc<Footer>,
+    description: Arc<dyn FileDescription>,
     data: Arc<DataFile>,
+    extents: Vec<Extent>,
 }
 
 #[derive(Debug)]
 pub struct FolderSnapshot {
     files: Vec<File>,
     columns: Vec<TableColumn>,
-    /// For every row group of every file, in order.
+    /// For every extent of every file, in order.
     rows: UInt64Array,
-    /// For each column, over the same row groups.
+    /// For each column, over the same extents.
     bounds: Vec<Bounds>,
     statistics: Statistics,
 }
 
 impl FolderSnapshot {
     /// `prefix` is what the files' URLs have in common.
-    pub fn new(prefix: &str, footers: Vec<Arc<Footer>>) -> Result<Self> {
-        let mut partitions = footers.iter().map(|footer| partitions(prefix, &footer.file, footer)).collect_vec();
-        let columns = columns(prefix, &footers, &mut partitions)?;
-        let file = |(footer, partitions): (Arc<Footer>, Partitions)| {
-            let constants = constants(&footer.file, &footer, &partitions, &columns)?;
-            Ok(File {
-                data: Arc::new(DataFile { constants, ..DataFile::new(footer.file.clone(), Format::Parquet) }),
-                footer,
-            })
+    pub fn new(prefix: &str, descriptions: Vec<Arc<dyn FileDescription>>) -> Result<Self> {
+        let mut partitions = descriptions
+            .iter()
+            .map(|description| partitions(prefix, description.file(), description.as_ref()))
+            .collect_vec();
+        let columns = columns(prefix, &descriptions, &mut partitions)?;
+        let file = |(description, partitions): (Arc<dyn FileDescription>, Partitions)| {
+            let constants = constants(description.file(), description.as_ref(), &partitions, &columns)?;
+            let data = DataFile { constants, ..DataFile::new(description.file().clone(), description.format()) };
+            Ok(File::new(Arc::new(data), description))
         };
-        let files = footers.into_iter().zip(partitions).map(file).collect::<Result<_>>()?;
+        let files = descriptions.into_iter().zip(partitions).map(file).collect::<Result<_>>()?;
         Ok(Self::with_bounds(columns, files))
     }
 
     /// Of files whose columns and partitions are known from elsewhere.
-    pub fn of_files(columns: Vec<TableColumn>, files: Vec<(Arc<DataFile>, Arc<Footer>)>) -> Self {
-        Self::with_bounds(columns, files.into_iter().map(|(data, footer)| File { footer, data }).collect())
+    pub fn of_files(columns: Vec<TableColumn>, files: Vec<(Arc<DataFile>, Arc<dyn FileDescription>)>) -> Self {
+        Self::with_bounds(columns, files.into_iter().map(|(data, description)| File::new(data, description)).collect())
     }
 
     fn with_bounds(columns: Vec<TableColumn>, files: Vec<File>) -> Self {
         let bound = |column: &TableColumn| {
-            let parts: Vec<_> = files.iter().map(|file| file.footer.bounds(&file.data, column)).collect();
+            let parts: Vec<_> = files.iter().map(|file| file.description.bounds(&file.data, column)).collect();
             Bounds::concat(column.field.data_type(), &parts)
         };
         let bounds: Vec<Bounds> = columns.iter().map(bound).collect();
-        let rows: UInt64Array = files.iter().flat_map(|file| &file.footer.row_groups).map(|group| group.rows).collect();
+        let rows: UInt64Array = files.iter().flat_map(|file| &file.extents).map(|extent| extent.rows).collect();
         let total = rows.values().iter().sum();
         let snapshot = Self { files, columns, rows, bounds, statistics: statistics::of_table(0, Vec::new()) };
         Self { statistics: statistics::of_table(total, snapshot.estimates_for(total)), ..snapshot }
@@ -79,26 +81,27 @@ impl FolderSnapshot {
 
     /// Estimates for the columns of a table of so many rows, of which these files are some or all.
     pub(super) fn estimates_for(&self, rows: u64) -> Vec<ColumnStatistics> {
-        let (own_rows, footers) = (self.rows.values().iter().sum(), self.footers().map(AsRef::as_ref).collect_vec());
-        let estimate = |(column, bounds)| statistics::of_column(column, rows, bounds, own_rows, &footers);
+        let (own_rows, descriptions) =
+            (self.rows.values().iter().sum(), self.descriptions().map(AsRef::as_ref).collect_vec());
+        let estimate = |(column, bounds)| statistics::of_column(column, rows, bounds, own_rows, &descriptions);
         self.columns.iter().zip(&self.bounds).map(estimate).collect()
     }
 
     /// The mean stored size of a row.
     pub fn row_bytes(&self) -> f64 {
-        let bytes: f64 = self.footers().map(|footer| footer.file.size as f64).sum();
+        let bytes: f64 = self.descriptions().map(|description| description.file().size as f64).sum();
         bytes.max(1.) / self.rows.values().iter().sum::<u64>().max(1) as f64
     }
 
-    /// The row groups that `pruner` cannot rule out. Its schema has the columns at the positions in `read`.
+    /// The extents that `pruner` cannot rule out. Its schema has the columns at the positions in `read`.
     pub fn splits(&self, read: &[usize], pruner: &Pruner) -> Pruned {
         let keep = pruner.for_footers().keep(&self.rows, |column| self.bounds[read[column]].clone());
-        let kept: Vec<usize> = (0..keep.len()).filter(|row_group| keep[*row_group]).collect();
+        let kept: Vec<usize> = (0..keep.len()).filter(|extent| keep[*extent]).collect();
         let clustering =
             |column: &usize| Clustering::default().extended(self.bounds[*column].clone(), &self.rows, &kept);
         let mut keep = keep.into_iter();
         let split = |file: &File| {
-            let extents: Vec<_> = file.extents().filter(|_| keep.next() != Some(false)).collect();
+            let extents: Vec<_> = file.extents.iter().filter(|_| keep.next() != Some(false)).cloned().collect();
             (!extents.is_empty()).then(|| Split { file: file.data.clone(), extents })
         };
         let splits = self.files.iter().filter_map(split).collect();
@@ -110,7 +113,8 @@ impl FolderSnapshot {
         &self,
         files: impl Iterator<Item = &'a Arc<DataFile>> + Clone,
     ) -> Vec<(String, DataType)> {
-        let is_stored = |column: &TableColumn| self.footers().any(|it| column.identity.find(it.fields()).is_some());
+        let is_stored =
+            |column: &TableColumn| self.descriptions().any(|it| column.identity.find(it.fields()).is_some());
         let as_number = |column: &TableColumn| {
             let values = files.clone().filter_map(|file| file.constant(column)?.try_as_str()?).unique().collect_vec();
             Some((column.field.name().clone(), hive::type_without_zeros(&values)?))
@@ -118,12 +122,12 @@ impl FolderSnapshot {
         self.columns.iter().filter(|column| !is_stored(column)).filter_map(as_number).collect()
     }
 
-    pub fn footers(&self) -> impl Iterator<Item = &Arc<Footer>> {
-        self.files.iter().map(|file| &file.footer)
+    pub fn descriptions(&self) -> impl Iterator<Item = &Arc<dyn FileDescription>> + Clone {
+        self.files.iter().map(|file| &file.description)
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.files.iter().map(|file| file.footer.memory_bytes()).sum::<usize>() + size_of::<Self>()
+        self.files.iter().map(|file| file.description.memory_bytes()).sum::<usize>() + size_of::<Self>()
     }
 }
 
@@ -140,7 +144,7 @@ impl Snapshot for FolderSnapshot {
     fn oldest_file(&self) -> Option<u64> {
         let versions = self.files.iter().filter_map(|it| match &it.data.pinned.version {
             Version::ETag(e_tag, written_ms) => Some((written_ms, e_tag)),
-            Version::Commit(..) => None,
+            Version::Commit(..) | Version::Source(_) => None,
         });
         versions.min().map(|(_, e_tag)| xxh3_64(e_tag.as_bytes()))
     }
@@ -149,12 +153,12 @@ impl Snapshot for FolderSnapshot {
         let in_path = |file: &File| file.data.constants.iter().map(|it| it.column).collect_vec();
         let written_ms = |file: &File| match file.data.pinned.version {
             Version::ETag(_, written_ms) => written_ms,
-            Version::Commit(..) => 0,
+            Version::Commit(..) | Version::Source(_) => 0,
         };
-        let runs = self.files.chunk_by(|a, b| a.footer.has_schema_of(&b.footer) && in_path(a) == in_path(b));
+        let runs = self.files.chunk_by(|a, b| a.description.has_schema_of(&*b.description) && in_path(a) == in_path(b));
         let times = runs.filter_map(|run| {
             let partitions = self.columns.iter().filter(|column| run[0].data.constant(column).is_some());
-            let stored = run[0].footer.table_fields();
+            let stored = run[0].description.table_fields();
             let fields: Fields = stored.iter().cloned().chain(partitions.map(|it| it.field.clone().into())).collect();
             Some((fields, run.iter().map(written_ms).minmax().into_option()?))
         });
@@ -175,7 +179,7 @@ impl Snapshot for FolderSnapshot {
     }
 
     fn exact_statistic(&self, statistic: ExactStatistic) -> Option<ScalarValue> {
-        exact::from_footers(statistic, self.footers().map(AsRef::as_ref), &self.rows, &self.bounds)
+        exact::from_descriptions(statistic, self.descriptions().map(AsRef::as_ref), &self.rows, &self.bounds)
     }
 
     async fn files(&self, Search { read, pruner, .. }: Search<'_>) -> Result<Found> {
@@ -183,20 +187,23 @@ impl Snapshot for FolderSnapshot {
     }
 }
 
-/// The partitions in the path of a file that was written like `footer`.
-pub(super) fn partitions(prefix: &str, file: &PinnedFile, footer: &Footer) -> Partitions {
-    hive::partitions(file.url.strip_prefix(prefix).unwrap_or_default(), footer.writer())
+/// The partitions in the path of a file that was written like `description`.
+pub(super) fn partitions(prefix: &str, file: &PinnedFile, description: &dyn FileDescription) -> Partitions {
+    hive::partitions(file.url.strip_prefix(prefix).unwrap_or_default(), description.writer())
 }
 
-/// The columns of a table with these footers and partitions. The partitions' names are respelled to match.
+/// The columns of a table with these descriptions and partitions. The partitions' names are respelled to match.
 pub(super) fn columns(
     prefix: &str,
-    footers: &[Arc<Footer>],
+    descriptions: &[Arc<dyn FileDescription>],
     partitions: &mut [Partitions],
 ) -> Result<Vec<TableColumn>> {
-    refuse_data_of_iceberg(prefix, footers)?;
-    let schemas = footers.iter().dedup_by(|a, b| a.has_schema_of(b) && spark_schema(a) == spark_schema(b));
-    let schemas: Vec<_> = schemas.map(|footer| (&footer.file, spark::table_fields(footer))).collect();
+    refuse_data_of_iceberg(prefix, descriptions)?;
+    let schemas = descriptions
+        .iter()
+        .dedup_by(|a, b| a.has_schema_of(b.as_ref()) && spark_schema(a.as_ref()) == spark_schema(b.as_ref()));
+    let schemas: Vec<_> =
+        schemas.map(|description| (description.file(), spark::table_fields(description.as_ref()))).collect();
     let mut spellings = Spellings::default();
     schemas.iter().for_each(|(_, fields)| spellings.add(fields));
     for (name, _) in partitions.iter_mut().flatten() {
@@ -217,10 +224,10 @@ pub(super) fn columns(
     Ok((0..).zip(fields).map(column).collect())
 }
 
-/// The values that its partitions give to the columns of a file that was written like `footer`.
+/// The values that its partitions give to the columns of a file that was written like `description`.
 pub(super) fn constants(
     file: &PinnedFile,
-    footer: &Footer,
+    description: &dyn FileDescription,
     partitions: &Partitions,
     columns: &[TableColumn],
 ) -> Result<Vec<Constant>> {
@@ -234,7 +241,7 @@ pub(super) fn constants(
         }
         // Each writer spells bytes in a way of its own, and Polars cuts a time to its seconds.
         let is_inexact = data_type.is_binary() || matches!(data_type, DataType::Time32(_) | DataType::Time64(_));
-        if !(is_inexact && column.identity.find(footer.fields()).is_some()) {
+        if !(is_inexact && column.identity.find(description.fields()).is_some()) {
             let misfit = |error| corrupt(file, format!("its path has a bad value for {name}: {error}"));
             let value = hive::value(value.as_deref(), data_type).map_err(misfit)?;
             constants.push(Constant { column: column.key, value });
@@ -244,20 +251,18 @@ pub(super) fn constants(
 }
 
 impl File {
-    fn extents(&self) -> impl Iterator<Item = Extent> {
-        let groups = &self.footer.row_groups;
-        let ends = groups.iter().skip(1).map(|next| next.offset).chain([self.footer.file.size]);
-        groups.iter().zip(ends).map(|(group, end)| Extent { bytes: group.offset..end, rows: group.rows })
+    fn new(data: Arc<DataFile>, description: Arc<dyn FileDescription>) -> Self {
+        Self { extents: description.extents(), description, data }
     }
 }
 
 /// Without its metadata, which may be kept elsewhere, nothing says which of a table's files and rows still count.
-fn refuse_data_of_iceberg(prefix: &str, footers: &[Arc<Footer>]) -> Result<()> {
-    let is_of_iceberg = |footer: &Arc<Footer>| {
-        footer.file.url.strip_prefix(prefix).is_some_and(|path| path.starts_with("data/"))
-            && footer.fields().iter().all(|field| field_id(field).is_some())
+fn refuse_data_of_iceberg(prefix: &str, descriptions: &[Arc<dyn FileDescription>]) -> Result<()> {
+    let is_of_iceberg = |description: &Arc<dyn FileDescription>| {
+        description.file().url.strip_prefix(prefix).is_some_and(|path| path.starts_with("data/"))
+            && description.fields().iter().all(|field| field_id(field).is_some())
     };
-    match !footers.is_empty() && footers.iter().all(is_of_iceberg) {
+    match !descriptions.is_empty() && descriptions.iter().all(is_of_iceberg) {
         true => Err(unsupported(format!(
             "{prefix} has an Iceberg table's data without its metadata; read it through its catalog"
         ))),

@@ -4,15 +4,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef, Fields, IntervalUnit, TimeUnit};
-use holdfast_tables::footer::Footer;
+use holdfast_tables::description::FileDescription;
 use holdfast_tables::schema_check::spark_schema;
 use serde_json::Value;
 
 /// The file's fields as a table has them, with Spark's intervals.
-pub fn table_fields(footer: &Footer) -> Fields {
-    match spark_schema(footer).and_then(|json| serde_json::from_str(json).ok()) {
-        Some(record) => members(&footer.table_fields(), &record),
-        None => footer.table_fields(),
+pub fn table_fields(description: &dyn FileDescription) -> Fields {
+    match spark_schema(description).and_then(|json| serde_json::from_str(json).ok()) {
+        Some(record) => members(&description.table_fields(), &record),
+        None => description.table_fields(),
     }
 }
 

@@ -16,9 +16,9 @@ use holdfast_connector::snapshot::{Found, Search, Snapshot};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
 use holdfast_tables::convert::Conversion;
+use holdfast_tables::description::{FileDescription, describe};
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile};
-use holdfast_tables::footer::Footer;
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
 use holdfast_tables::schema_check::SchemaCheck;
@@ -135,19 +135,19 @@ impl HiveSnapshot {
     }
 
     /// The files of a few partitions, and a few of those with their footers.
-    async fn sample(&self) -> Result<(Vec<Arc<DataFile>>, Vec<(Arc<DataFile>, Arc<Footer>)>)> {
+    async fn sample(&self) -> Result<(Vec<Arc<DataFile>>, Vec<(Arc<DataFile>, Arc<dyn FileDescription>)>)> {
         let files = self.data_files(&spread(self.partitions.len(), SAMPLED_PARTITIONS).collect_vec()).await?;
         let step = files.len().div_ceil(SAMPLED_FOOTERS).max(1);
         let sample = self.with_footers(files.iter().step_by(step).cloned().collect()).await?;
         Ok((files, sample))
     }
 
-    fn extrapolate(&self, files: &[Arc<DataFile>], sample: &[(Arc<DataFile>, Arc<Footer>)]) -> Statistics {
+    fn extrapolate(&self, files: &[Arc<DataFile>], sample: &[(Arc<DataFile>, Arc<dyn FileDescription>)]) -> Statistics {
         let (count, picks) = (self.partitions.len(), self.partitions.len().min(SAMPLED_PARTITIONS));
         let bytes = files.iter().map(|file| file.pinned.size as f64).sum::<f64>() * count as f64 / picks.max(1) as f64;
         let footers = sample.iter().map(|(_, footer)| footer.as_ref()).collect_vec();
-        let sampled_rows: u64 = footers.iter().flat_map(|footer| &footer.row_groups).map(|group| group.rows).sum();
-        let sampled_bytes: u64 = footers.iter().map(|footer| footer.file.size).sum();
+        let sampled_rows: u64 = footers.iter().flat_map(|footer| footer.extents()).map(|extent| extent.rows).sum();
+        let sampled_bytes: u64 = footers.iter().map(|footer| footer.file().size).sum();
         let rows = (bytes * sampled_rows as f64 / sampled_bytes.max(1) as f64) as u64;
         let estimate = |column: &TableColumn| match self.partition_bounds(column) {
             Some(bounds) => statistics::of_column(column, rows, &bounds, count as u64, &[]),
@@ -275,10 +275,10 @@ impl HiveSnapshot {
         Ok(self.sink_log.get_or_try_init(inspect).await?.as_ref())
     }
 
-    async fn with_footers(&self, files: Vec<Arc<DataFile>>) -> Result<Vec<(Arc<DataFile>, Arc<Footer>)>> {
+    async fn with_footers(&self, files: Vec<Arc<DataFile>>) -> Result<Vec<(Arc<DataFile>, Arc<dyn FileDescription>)>> {
         let read = async |file: Arc<DataFile>| {
             let _turn = self.hive.reads.acquire().await;
-            let footer = self.hive.footers.get(&file.pinned).await?;
+            let footer = describe(&file, &self.hive.footers).await?;
             Ok((file, footer))
         };
         stream::iter(files.into_iter().map(read).collect_vec()).buffered(CONCURRENT_READS).try_collect().await
@@ -348,8 +348,8 @@ impl Snapshot for HiveSnapshot {
         let (opened, check) = (self.with_footers(opened).await?, SchemaCheck { declared: columns.clone() });
         let (all, pruner) = ((0..read.len()).collect_vec(), pruner.clone());
         off_thread(move || {
-            let mut schemas = opened.iter().dedup_by(|(_, a), (_, b)| a.has_schema_of(b));
-            schemas.try_for_each(|(file, footer)| check.apply(file, footer))?;
+            let mut schemas = opened.iter().dedup_by(|(_, a), (_, b)| a.has_schema_of(b.as_ref()));
+            schemas.try_for_each(|(file, footer)| check.apply(file, footer.as_ref()))?;
             let opened = FolderSnapshot::of_files(columns, opened);
             if is_large {
                 packed(&files, &opened, &all, Some(check))

@@ -52,6 +52,7 @@ async fn by_row_groups(
         return Ok(None);
     }
     found.iter().try_for_each(|footer| footer.check_identities(&columns))?;
+    let found = found.into_iter().map(|footer| footer as _);
     let (files, all) = (pruned.splits.iter().map(|split| split.file.clone()).zip(found).collect(), 0..columns.len());
     let snapshot = off_thread(|| Ok(FolderSnapshot::of_files(columns, files))).await?;
     Ok(Some(snapshot.splits(&all.collect_vec(), pruner)))

@@ -28,7 +28,7 @@ pub async fn estimate(readers: &Iceberg, table: &Metadata) -> Statistics {
     let largest: Vec<_> =
         entries.iter().take(SAMPLED_FOOTERS).filter_map(|entry| entry.pin(&table.locator).ok()).collect();
     let footers = join_all(largest.iter().map(|file| readers.footers.get(file))).await;
-    let footers: Vec<_> = footers.iter().flatten().map(Arc::as_ref).collect();
+    let footers: Vec<_> = footers.iter().flatten().map(|footer| footer.as_ref() as _).collect();
 
     let sampled_rows = entries.iter().map(|entry| entry.rows).sum();
     let of_data =

@@ -3,6 +3,7 @@
 mod bloom_filters;
 mod colocated;
 mod distinct_limit;
+mod handles;
 mod harness;
 mod queries;
 mod range_partitioned;

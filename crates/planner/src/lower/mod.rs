@@ -204,13 +204,14 @@ impl Lowering {
         let calls_volatile = draft.expressions.iter().any(is_volatile);
         let (mut origins, subqueries) = (draft.origins, self.scalars_in(&draft.expressions)?);
         origins.resize(schema.fields().len(), Vec::new());
+        let reads_volatile = matches!(&draft.kind, Kind::Scan(scan) if scan.files.are_volatile());
         let node = Node {
             kind: draft.kind,
             inputs: draft.inputs,
             scalars: subqueries.iter().copied().sorted().dedup().collect(),
             schema: EncodedSchema::encode(&schema)?,
             origins,
-            volatile: calls_volatile || draft.order_dependent,
+            volatile: calls_volatile || reads_volatile || draft.order_dependent,
             is_projection: operator.is::<ProjectionExec>(),
             row_bytes: row_bytes(&schema),
             label: draft.label,

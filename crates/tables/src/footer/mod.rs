@@ -2,6 +2,7 @@
 
 mod cache;
 mod checks;
+mod description;
 mod foreign_fields;
 mod origin;
 mod statistics;
@@ -176,11 +177,6 @@ impl Footer {
             Field::new(field.name(), canonical(map_leaves(field, &mut in_table).data_type()), field.is_nullable())
         };
         self.fields().iter().map(convert).collect()
-    }
-
-    /// Whether `table_fields` are sure to be the same. It is quicker than making them.
-    pub fn has_schema_of(&self, other: &Self) -> bool {
-        self.fields() == other.fields() && self.reader.parquet_schema() == other.reader.parquet_schema()
     }
 
     /// What the Parquet columns of a field are decoded as.
