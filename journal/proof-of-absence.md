@@ -9,8 +9,8 @@ sweep deleted a neighbour's files. Each client of a service had its own rule for
 |---|---|---|
 | S3, Google, Azure | A listing's root element; an error code such as `NoSuchKey`; an ETag or a time on an object | `store/answers.rs` |
 | REST | The protocol's type of error, or a sound listing of the level above that lacks the name | `catalog/metastore/rest/lookup.rs` |
-| Glue | `EntityNotFoundException` for a first page; the expected member in a success | `catalog/metastore/glue.rs` |
-| Hive | Thrift's declared exception, as before | `catalog/metastore/hive/client.rs` |
+| Glue | `EntityNotFoundException` for a first page; the expected member in a success | `metastore/glue.rs` |
+| Hive | Thrift's declared exception, as before | `metastore/hive/client.rs` |
 
 For buckets the check is in the transport, so the engine's own store, warehouses and tables all have it, and the library retries with its usual back-off.
 

@@ -6,7 +6,7 @@ Kind: crash. State: fixed.
 **Showed.** Sixteen queries of 40 days each, on an Iceberg table with 10,959 files a day, took a coordinator past 8 GiB. Each was within the
 limit of 500,000 files. Clients then send them to the next coordinator.
 
-**Cause.** `coordinator/planning.rs` counts plans, and not their bytes. `catalog/iceberg/snapshot.rs` bounds the files of one scan only, and
+**Cause.** `coordinator/planning.rs` counts plans, and not their bytes. `formats/iceberg/snapshot.rs` bounds the files of one scan only, and
 a coordinator has no `--memory`.
 
 **Fix.** All submissions of a coordinator share `--planning-memory`, 4 GiB by default. Beyond it a large one gets 429, and one that needs

@@ -10,4 +10,4 @@ Kind: hole. State: fixed.
 **Fix.** A thinned name [goes to a list of the table's](../rules-that-follow-files.md#thinned-names), from which a later rule gets it back. Beyond 64 KiB the list keeps the beginnings of names.
 That loses no exact name, but a pattern that is written afterwards sees only those beginnings: no bounded record can answer every pattern about unboundedly many names.
 
-**Test.** `tests/test_files_and_rules.py::test_a_later_rule_follows_one_of_many_renamed_columns`; `crates/catalog/src/lineage/thinning.rs::years_of_generated_names_stay_within_the_bound_and_stand_for_no_others`
+**Test.** `tests/test_files_and_rules.py::test_a_later_rule_follows_one_of_many_renamed_columns`; `crates/connector/src/lineage/thinning.rs::years_of_generated_names_stay_within_the_bound_and_stand_for_no_others`

@@ -7,7 +7,7 @@ Kind: wrong. State: fixed.
 
 **Cause.** Both were answered from the columns of `SELECT *` alone.
 
-**Fix.** For an Iceberg table they come from its metadata (`catalog/iceberg/declaration.rs`), and so do the columns' comments in `information_schema` and `system.jdbc`.
+**Fix.** For an Iceberg table they come from its metadata (`formats/iceberg/declaration.rs`), and so do the columns' comments in `information_schema` and `system.jdbc`.
 A hidden column's comment and partition fields are left out with it. [trino.md](../../docs/trino.md#the-session) lists what is still not shown.
 
 **Test.** `tests/test_writes.py::test_show_create_table_gives_the_statement_that_makes_the_table`,

@@ -14,5 +14,5 @@ sequence number too.
 
 **Cost.** One more request for each query of an Iceberg table in a metastore or a warehouse.
 
-**Test.** `crates/catalog/src/iceberg/tests.rs::a_metadata_file_whose_name_is_used_again_is_read_again`.
+**Test.** `crates/formats/src/iceberg/tests.rs::a_metadata_file_whose_name_is_used_again_is_read_again`.
 The random search `tests/test_random_tables.py::test_random_lifetimes_of_tables_on_warm_caches` finds it on `6e38e5b`, at the fifth change of seed 0.

@@ -14,4 +14,4 @@ in a dropped one's folder went unnoticed within one second. Both are refused.
 A numbered file whose commit failed in a catalog has the same name and contents as one that succeeded, and only the catalog records
 the difference. No reader of the folder can tell, so docs/tables.md still says to use the catalog.
 
-**Test.** `crates/catalog/src/iceberg/tests.rs::a_later_metadata_file_is_never_passed_over`
+**Test.** `crates/formats/src/iceberg/tests.rs::a_later_metadata_file_is_never_passed_over`

@@ -9,4 +9,4 @@ Kind: wrong. State: fixed.
 
 **Fix.** The fractions in a schema are parsed from their text by the standard library, also when a commit writes the metadata again.
 
-**Test.** `crates/catalog/src/iceberg/tests.rs::a_default_is_the_very_number_in_any_version`
+**Test.** `crates/formats/src/iceberg/tests.rs::a_default_is_the_very_number_in_any_version`

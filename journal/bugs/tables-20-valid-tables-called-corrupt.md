@@ -13,4 +13,4 @@ their whole spec, and a query is refused if it cannot tell whether an equality d
 
 **Test.** `tests/catalogs/test_shared_tables.py::test_version_1_is_added_to_upgraded_and_maintained`,
 `::test_a_partition_field_is_dropped_and_then_its_column`, `::test_deleted_rows_stay_deleted_when_a_merge_forgets_their_partition`,
-`::test_an_equality_delete_is_refused_once_a_merge_forgets_where_it_applies`, `crates/catalog/src/iceberg/tests.rs::a_default_is_the_very_number_in_any_version`
+`::test_an_equality_delete_is_refused_once_a_merge_forgets_where_it_applies`, `crates/formats/src/iceberg/tests.rs::a_default_is_the_very_number_in_any_version`

@@ -9,4 +9,4 @@ Kind: promise. State: fixed.
 
 **Fix.** A list of version 3 without any of Iceberg's properties, as DuckDB writes it, is whole if it ends in a block of under 8,000 bytes. [Longer ones](tables-duckdbs-long-lists.md) were mended later.
 
-**Test.** `crates/catalog/src/iceberg/tests.rs::totals_that_are_too_high_are_passed_over_only_if_java_or_duckdb_has_ended_the_list`
+**Test.** `crates/formats/src/iceberg/tests.rs::totals_that_are_too_high_are_passed_over_only_if_java_or_duckdb_has_ended_the_list`

@@ -10,4 +10,4 @@ Kind: promise. State: fixed.
 **Fix.** DuckDB wrote lists of 83 and of 4,566 manifests as one block, and other Avro files in blocks of 2,048 rows. So a list that also has its spelling of the
 schema is whole, unless it ends in a block of exactly 2,048. [That one can still be refused](tables-high-totals-after-expiry.md).
 
-**Test.** `crates/catalog/src/iceberg/tests.rs::a_long_list_of_duckdbs_is_whole_unless_it_ends_in_a_full_chunk`
+**Test.** `crates/formats/src/iceberg/tests.rs::a_long_list_of_duckdbs_is_whole_unless_it_ends_in_a_full_chunk`

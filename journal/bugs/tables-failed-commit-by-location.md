@@ -7,7 +7,7 @@ Kind: wrong. State: open.
 
 **Cause.** By location, the metadata file with the highest number is the current one. Only the catalog records whether its commit succeeded.
 
-**Fix.** In part. Each new metadata file is checked once with the cluster's REST, Hive and Glue catalogs, under the schema and name that its folder has by default (`catalog/iceberg/uncommitted.rs`).
+**Fix.** In part. Each new metadata file is checked once with the cluster's REST, Hive and Glue catalogs, under the schema and name that its folder has by default (`catalog/uncommitted.rs`).
 If one still points to the file before it, the query gets `SNAPSHOT_GONE`. We do not read that earlier file instead: the catalog may have only a stale registration of another's table, which would then lose a commit.
 
 **What is left** takes a catalog that the cluster does not know or that gives no answer within a second, or a table that was renamed or given a location of its own; and time travel, which is not checked.

@@ -10,4 +10,4 @@ Kind: promise. State: fixed.
 **Fix.** An empty object with others below it is a folder. One with none cannot be told from a file that was cut short.
 The first fix left out a real file of the marker's name too, as a tester found.
 
-**Test.** `crates/catalog/src/folder/listing.rs::the_marker_of_a_folder_is_no_file_whatever_its_name_ends_in`
+**Test.** `crates/formats/src/folder/listing.rs::the_marker_of_a_folder_is_no_file_whatever_its_name_ends_in`

@@ -7,7 +7,7 @@ Kind: wrong. State: open.
 
 **Cause.** A folder has no commits. Its only snapshot is its listing.
 
-**Fix.** In part. Spark stages its files below `_temporary/` or `.spark-staging-ID/`, and names them after its job (`catalog/folder/staging.rs`). A query gets `SNAPSHOT_GONE` if a job has published only some of its finished files,
+**Fix.** In part. Spark stages its files below `_temporary/` or `.spark-staging-ID/`, and names them after its job (`formats/folder/staging.rs`). A query gets `SNAPSHOT_GONE` if a job has published only some of its finished files,
 or has emptied the table's folder, or a folder that the coordinator's last snapshot had files in. To refuse every folder with `_temporary/` would have failed queries during each append, and for good after one job had crashed.
 
 **What is left** takes a writer that deletes and writes in place, such as pandas or `aws s3 sync`; or an overwrite of one partition, if the coordinator has not read the table before or it has over 100,000 files.

@@ -25,7 +25,7 @@ A rule for a partition that has some files, but fewer than its count and none ne
 `transient_lastDdlTime` then passed the file's time: at once with Hive's writer, and after `ANALYZE` with Spark's. So a sound partition looks just like one that has lost three files to a move.
 Nor does it help to look for the copies. A backup of the folder and then that overwrite of no rows leave the same objects as a move that is half done.
 
-So no single listing can tell, but two can. If a managed partition has fewer files than its count, the first page of the table's folder is listed twice, 2 s apart, and the metastore is asked again (`catalog/hive/moves.rs`).
+So no single listing can tell, but two can. If a managed partition has fewer files than its count, the first page of the table's folder is listed twice, 2 s apart, and the metastore is asked again (`formats/hive/moves.rs`).
 A move goes in the order of the names, so it empties that page, whichever partition the query wants. Any file that has gone gives `SNAPSHOT_GONE`. Otherwise the count is remembered as stale, and costs no second wait.
 
 **What is left** takes a move that deletes nothing for those 2 s, as when it has crashed or copies a large batch; or partitions without counts; or an external table, whose files change without a word to the metastore.

@@ -18,4 +18,4 @@ The exception is a column that is named for a unit of time and has at most three
 
 **Cost.** A padded number under another name, such as `bucket=007` or `mes=01`, is now `varchar`. To compare it with a number is an error that names both types.
 
-**Test.** `crates/catalog/src/folder/hive.rs::only_a_part_of_a_time_loses_its_zeros`; `tests/test_messy_files.py::test_what_is_read`, the table `padded`
+**Test.** `crates/formats/src/folder/hive.rs::only_a_part_of_a_time_loses_its_zeros`; `tests/test_messy_files.py::test_what_is_read`, the table `padded`

@@ -13,5 +13,5 @@ nothing in the folder says whether its writer had text or a padded number.
 
 **Cost.** A column in which two folders spell one number differently is `varchar`.
 
-**Test.** `crates/catalog/src/folder/hive.rs::a_type_is_inferred_only_if_it_keeps_the_values_apart`;
+**Test.** `crates/formats/src/folder/hive.rs::a_type_is_inferred_only_if_it_keeps_the_values_apart`;
 `tests/test_messy_files.py::test_what_is_read`, the tables `codes` and `by_bytes`

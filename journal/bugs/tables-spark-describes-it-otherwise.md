@@ -7,6 +7,6 @@ Kind: wrong. State: fixed.
 
 **Cause.** Spark expands a location, and keeps in a schema of its own what Hive cannot spell.
 
-**Fix.** Each is refused by name (`catalog/hive/definition.rs`). None was promised.
+**Fix.** Each is refused by name (`formats/hive/definition.rs`). None was promised.
 
 **Test.** `tests/catalogs/test_hive.py::test_a_table_that_only_sparks_own_description_explains_is_refused`

@@ -7,7 +7,7 @@ Kind: wrong. State: fixed.
 
 **Cause.** Spark stores months and microseconds without a Parquet type. Only its own schema in the footer says what they are, and that was not read.
 
-**Fix.** A folder takes those types from Spark's schema, at any depth (`catalog/folder/spark.rs`). A table whose catalog declares an integer still gives one, as in Trino.
+**Fix.** A folder takes those types from Spark's schema, at any depth (`formats/folder/spark.rs`). A table whose catalog declares an integer still gives one, as in Trino.
 
 **Cost.** Such a column changes its type. As with pandas' durations, a value with microseconds fails the query that reads it. A folder in which
 one column has both intervals and integers is refused, and so is a copy of such a column to Iceberg, which has no intervals. Workers convert the values, so this needs a new engine version.

@@ -12,4 +12,4 @@ versions 2 and 3, left true totals.
 **Cost.** If PyIceberg adds to such a table, [only its ancestors](tables-whole-list-taken-for-cut.md) tell its list from one that was cut.
 
 **Test.** `tests/test_writes.py::test_a_total_that_java_has_left_too_high_is_passed_over_and_mended`,
-`crates/catalog/src/iceberg/tests.rs::totals_that_are_too_high_are_passed_over_only_if_java_or_duckdb_has_ended_the_list`
+`crates/formats/src/iceberg/tests.rs::totals_that_are_too_high_are_passed_over_only_if_java_or_duckdb_has_ended_the_list`

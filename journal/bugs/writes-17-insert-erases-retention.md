@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 known or not, and a warehouse's commit edits the text, so nothing else can be lost in that way.
 
 **Test.** `tests/catalogs/test_shared_tables.py::test_version_1_keeps_its_tags_and_its_retention`,
-`crates/catalog/src/iceberg/tests.rs::a_commit_keeps_what_it_does_not_understand`
+`crates/formats/src/iceberg/tests.rs::a_commit_keeps_what_it_does_not_understand`

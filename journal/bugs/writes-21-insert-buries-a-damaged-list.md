@@ -15,5 +15,5 @@ part of a manifest and a gzipped metadata file may each expand to 256 MiB, and a
 **Cost.** A table whose summary counts more files than it has is refused, unless [Java has ended its list](tables-totals-that-are-too-high.md).
 
 **Test.** `tests/test_writes.py::test_rows_are_not_added_to_a_manifest_list_that_was_cut_short`,
-`crates/catalog/src/iceberg/tests.rs::a_list_is_read_by_ids_and_held_against_its_snapshots_totals`, `::a_list_that_holds_itself_or_has_no_end_is_refused`,
+`crates/formats/src/iceberg/tests.rs::a_list_is_read_by_ids_and_held_against_its_snapshots_totals`, `::a_list_that_holds_itself_or_has_no_end_is_refused`,
 `::what_expands_beyond_reason_is_refused`

@@ -17,11 +17,11 @@ use object_store::ObjectStore;
 
 use crate::found::Found;
 use crate::iceberg::Wanted;
-use crate::metastore::{Definition, Metastore, Witness};
+use crate::metastore::{Definition, Metastore, Opened, Witness};
 use crate::server_locations::ServerLocations;
 use crate::uncommitted::Uncommitted;
 use crate::write::gate::Neighbours;
-use crate::write::{Kind, Turns};
+use crate::write::{Kind, Turns, Writable};
 use crate::{Location, Selection};
 
 /// A pin that meets a writer sees a file vanish or half written. It looks again a few times.
@@ -31,6 +31,8 @@ const PIN_RETRIES: usize = 3;
 #[derive(Clone, Debug)]
 pub struct Catalog {
     pub(crate) metastore: Arc<dyn Metastore>,
+    /// The same metastore, if it takes commits.
+    pub(crate) writable: Option<Arc<dyn Writable>>,
     pub(crate) readers: Readers,
     pub(crate) turns: Turns,
     pub(crate) neighbours: Neighbours,
@@ -48,7 +50,7 @@ pub struct Catalog {
 
 impl Catalog {
     pub(crate) fn new(
-        metastore: Arc<dyn Metastore>,
+        (metastore, writable): Opened,
         readers: Readers,
         neighbours: Neighbours,
         uncommitted: Uncommitted,
@@ -57,7 +59,18 @@ impl Catalog {
         let witness = witness.filter(|_| metastore.is_server());
         let locations = metastore.is_server().then(|| Arc::new(ServerLocations::new(metastore.clone())));
         let (turns, deletion_delay, definitions) = Default::default();
-        Self { metastore, readers, neighbours, uncommitted, witness, deletion_delay, locations, turns, definitions }
+        Self {
+            metastore,
+            writable,
+            readers,
+            neighbours,
+            uncommitted,
+            witness,
+            deletion_delay,
+            locations,
+            turns,
+            definitions,
+        }
     }
 
     pub(crate) fn packing_footers_in(mut self, store: Arc<dyn ObjectStore>) -> Self {
@@ -82,7 +95,7 @@ impl Catalog {
     /// In order.
     pub async fn view_names(&self, schema: &str) -> Result<Vec<String>> {
         let mut names = self.metastore.view_names(schema).await?;
-        if names.is_empty() && self.metastore.writable().is_some() {
+        if names.is_empty() && self.writable.is_some() {
             let (spelled, _) = self.list(schema).await?;
             if spelled != schema {
                 names = self.metastore.view_names(&spelled).await?;
@@ -187,7 +200,7 @@ impl Catalog {
 
     /// Of a table that may be written. It reads none of its files.
     pub(crate) async fn locate(&self, schema: &str, name: &str) -> Result<Option<Location>> {
-        let Some(writable) = self.metastore.writable() else { return Ok(None) };
+        let Some(writable) = self.writable.as_deref() else { return Ok(None) };
         let (schema, name) = self.spelled(writable, schema, name).await?;
         Ok(self.metastore.load(&schema, &name).await?.and_then(|definition| definition.location()))
     }

@@ -1,7 +1,6 @@
 //! All the catalogs of a cluster, by name.
 
 use std::collections::BTreeMap;
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,48 +21,10 @@ use crate::catalog::Catalog;
 use crate::metastore::{self, Metastore};
 use crate::uncommitted::Uncommitted;
 use crate::write::gate::Neighbours;
-use crate::{DEFAULT_CATALOG, Positions, Request, SYSTEM_CATALOG, Selection, TableName};
+use crate::{CatalogUrl, Positions, Request, Selection, TableName};
 
 /// A client is waiting for the pin. It is better told soon that the store is down, and to send its query again.
 const RETRY_FOR: Duration = Duration::from_secs(4);
-
-/// The value of `--catalog`: `NAME=URL`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct CatalogUrl {
-    pub name: String,
-    pub url: String,
-}
-
-impl CatalogUrl {
-    /// What `--tables` stands for.
-    pub fn of_tables(url: &str) -> Self {
-        Self { name: DEFAULT_CATALOG.to_owned(), url: url.to_owned() }
-    }
-
-    /// The option that gave it, for an error. The URL is left out, as it may hold a password.
-    fn blame(&self, error: QueryError) -> QueryError {
-        let option = if self.name == DEFAULT_CATALOG { "--tables".into() } else { format!("--catalog {}", self.name) };
-        QueryError { message: format!("{option}: {}", error.message), ..error }
-    }
-}
-
-impl FromStr for CatalogUrl {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let is_name = |name: &str| {
-            name.starts_with(|first: char| first.is_ascii_alphabetic())
-                && name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_' || it == '-')
-        };
-        match text.split_once('=').filter(|(name, url)| is_name(name) && !url.is_empty()) {
-            None => Err("write NAME=URL, with a name of letters, digits, _ and -".to_owned()),
-            Some((name, _)) if name.eq_ignore_ascii_case(SYSTEM_CATALOG) => {
-                Err(format!("the catalog {SYSTEM_CATALOG} is the engine's own"))
-            }
-            Some((name, url)) => Ok(Self { name: name.to_lowercase(), url: url.to_owned() }),
-        }
-    }
-}
 
 /// Clones share their caches, and so do the catalogs.
 #[derive(Clone, Debug)]
@@ -94,23 +55,24 @@ impl Catalogs {
     /// `store` is where the engine writes and deletes, and so where no table may be. A folder of tables that overlaps it
     /// is refused now, and any other table when it is pinned.
     pub fn open(urls: &[CatalogUrl], store: Option<&Address>) -> Result<Self> {
-        let (storage, mut metastores) = (Storage::new(RETRY_FOR).throttled(), BTreeMap::new());
+        let (storage, mut opened) = (Storage::new(RETRY_FOR).throttled(), BTreeMap::new());
         for given in urls {
             let metastore = metastore::open(given, urls, &storage, store).map_err(|error| given.blame(error))?;
-            if metastores.insert(given.name.clone(), metastore).is_some() {
+            if opened.insert(given.name.clone(), metastore).is_some() {
                 return Err(unsupported(format!("two catalogs are called {}", given.name)));
             }
         }
-        let metastores = Arc::new(Metastores(metastores));
+        let metastores =
+            Arc::new(Metastores(opened.iter().map(|(name, (it, _))| (name.clone(), it.clone())).collect()));
         let readers = Readers::new(storage.vended_by(metastores.clone()), store.cloned());
         let uncommitted = Uncommitted::new(&metastores.0);
         let neighbours = Neighbours::new(metastores.0.clone(), readers.storage.clone());
         // The first by name, so that all coordinators choose the same.
-        let witness = metastores.0.values().find_map(|it| it.writable()?.witness()).map(Arc::new);
+        let witness = opened.values().find_map(|(_, writable)| writable.as_ref()?.witness()).map(Arc::new);
         let catalog = |metastore| {
             Catalog::new(metastore, readers.clone(), neighbours.clone(), uncommitted.clone(), witness.clone())
         };
-        let by_name = metastores.0.iter().map(|(name, it)| (name.clone(), catalog(it.clone())));
+        let by_name = opened.into_iter().map(|(name, it)| (name, catalog(it)));
         let sources = urls.iter().map(|given| (given.name.clone(), metastore::source(&given.url))).collect();
         Ok(Self { by_name: by_name.collect(), sources, metastores, storage: readers.storage })
     }
@@ -167,8 +129,8 @@ impl Catalogs {
 
     /// Without this, a warehouse that has lost its last records, or all, is taken as it is found.
     pub fn remembering_in(self, positions: Arc<dyn Positions>) -> Self {
-        for (name, metastore) in &self.metastores.0 {
-            metastore.writable().inspect(|it| it.remember_in(name, positions.clone()));
+        for (name, catalog) in &self.by_name {
+            catalog.writable.as_deref().inspect(|it| it.remember_in(name, positions.clone()));
         }
         self
     }

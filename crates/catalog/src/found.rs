@@ -5,8 +5,8 @@ use std::time::UNIX_EPOCH;
 
 use datafusion::catalog::TableProvider;
 use holdfast_connector::table::snapshot_of;
+use holdfast_metastore::places::path_of;
 
-use crate::aliases::path_of;
 use crate::write::Operation;
 use crate::{Intent, Location, TableName, View};
 

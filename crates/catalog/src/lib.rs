@@ -18,7 +18,7 @@ mod write;
 
 pub use aliases::{Alias, Location, Matters};
 pub use catalog::Catalog;
-pub use catalogs::{CatalogUrl, Catalogs};
+pub use catalogs::Catalogs;
 pub use found::Found;
 pub use holdfast_connector::{
     Alteration, ColumnChange, ColumnDefinition, ColumnLineage, DEFAULT_CATALOG, DEFAULT_SCHEMA, IfExists, Lineage,
@@ -26,7 +26,8 @@ pub use holdfast_connector::{
     WritePlan,
 };
 pub use holdfast_formats::{ImmutableFile, table_of_files};
-use holdfast_formats::{folder, hive, iceberg};
+use holdfast_formats::{hive, iceberg};
+pub use holdfast_metastore::CatalogUrl;
 use holdfast_tables::off_thread;
 pub use holdfast_tables::prune::Bounds;
 pub use holdfast_tables::throttle::with_submitter;

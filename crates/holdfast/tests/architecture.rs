@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
-const COORDINATOR_SIDE: [&str; 6] = ["coordinator", "planner", "sql", "catalog", "formats", "connector"];
+const COORDINATOR_SIDE: [&str; 7] = ["coordinator", "planner", "sql", "catalog", "metastore", "formats", "connector"];
 const WORKER_SIDE: [&str; 4] = ["worker", "exec", "scan", "write"];
 
 fn root() -> &'static Path {
@@ -47,9 +47,40 @@ fn a_statement_is_planned_without_any_format_or_metastore() {
     let imports = imports();
     for name in ["planner", "sql", "connector"] {
         let reached = reached(name, &imports);
-        let heavy = Vec::from_iter(["catalog", "formats", "iceberg"].into_iter().filter(|it| reached.contains(it)));
+        let heavy = Vec::from_iter(
+            ["catalog", "metastore", "formats", "iceberg"].into_iter().filter(|it| reached.contains(it)),
+        );
         assert!(heavy.is_empty(), "{name} imports {heavy:?}: ask through a trait of connector");
     }
+}
+
+/// The source files of these crates that have one of the words, as paths below `crates/`.
+fn files_that_say(crates: &[&str], words: &[&str]) -> Vec<String> {
+    let folder = root().join("crates");
+    let (mut unvisited, mut found) = (Vec::from_iter(crates.iter().map(|it| folder.join(it).join("src"))), Vec::new());
+    while let Some(path) = unvisited.pop() {
+        if path.is_dir() {
+            unvisited.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+        } else if fs::read_to_string(&path).is_ok_and(|text| words.iter().any(|word| text.contains(word))) {
+            found.push(path.strip_prefix(&folder).unwrap().display().to_string());
+        }
+    }
+    found.sort();
+    found
+}
+
+#[test]
+fn only_commits_ask_whether_a_snapshot_is_icebergs() {
+    let mut files =
+        files_that_say(&COORDINATOR_SIDE, &["IcebergSnapshot", "iceberg_snapshot_of", "iceberg_metadata_of"]);
+    files.retain(|file| !file.starts_with("formats/src/iceberg/") && !file.starts_with("catalog/src/write/"));
+    assert_eq!(files, ["catalog/src/uncommitted.rs"], "give Snapshot a method instead");
+}
+
+#[test]
+fn a_coordinator_plans_from_descriptions_and_only_fetches_parquets_footers() {
+    let files = files_that_say(&COORDINATOR_SIDE, &["footer::Footer;", "parquet::file::metadata"]);
+    assert_eq!(files, ["formats/src/folder/mod.rs", "formats/src/folder/pack.rs"], "ask a FileDescription instead");
 }
 
 #[test]

@@ -195,7 +195,7 @@ impl Catalog {
 
     /// Whether it is a warehouse whose storage has just let this node write.
     pub async fn can_write(&self) -> bool {
-        let Some(metastore) = self.metastore.writable() else { return false };
+        let Some(metastore) = self.writable.as_deref() else { return false };
         metastore.passes_probe().await
     }
 

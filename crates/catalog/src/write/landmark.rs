@@ -26,7 +26,7 @@ impl Catalog {
 
     fn own_landmark(&self, intent: &Intent) -> Option<String> {
         let Operation::Write(write) = &intent.operation else { return None };
-        let has_no_other = matches!(write.base, Base::New(_)) && self.metastore.writable()?.landmark().is_none();
+        let has_no_other = matches!(write.base, Base::New(_)) && self.writable.as_deref()?.landmark().is_none();
         path_on_disk(&parse_address(&write.folder).ok().filter(|_| has_no_other)?)
     }
 

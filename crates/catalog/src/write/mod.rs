@@ -79,7 +79,7 @@ pub trait Positions: std::fmt::Debug + Send + Sync {
 
 /// A metastore that can be changed. Its names are exact.
 #[async_trait]
-pub(crate) trait Writable: Send + Sync {
+pub(crate) trait Writable: std::fmt::Debug + Send + Sync {
     async fn has_schema(&self, schema: &str) -> Result<bool>;
 
     /// Whether it has the schema, and will still have it once private names have been collected.
@@ -239,7 +239,7 @@ impl Relation {
 impl Catalog {
     /// Tells its [`Positions`] how long its log is, if it has one.
     pub async fn note_position(&self) -> Result<()> {
-        let Some(metastore) = self.metastore.writable() else { return Ok(()) };
+        let Some(metastore) = self.writable.as_deref() else { return Ok(()) };
         metastore.position().await.map(drop)
     }
 
@@ -249,6 +249,6 @@ impl Catalog {
 
     fn writable(&self, name: &str) -> Result<&dyn Writable> {
         let advice = "only a warehouse, such as local, and an Iceberg REST catalog can be written to";
-        self.metastore.writable().ok_or_else(|| unsupported(format!("the catalog {name} is read-only: {advice}")))
+        self.writable.as_deref().ok_or_else(|| unsupported(format!("the catalog {name} is read-only: {advice}")))
     }
 }

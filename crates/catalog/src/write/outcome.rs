@@ -159,7 +159,7 @@ impl Catalog {
     /// receipt, though the storage takes no writes.
     async fn index_request(&self, commit: &Commit<'_>) -> Result<()> {
         let intent = commit.intent;
-        let Some(metastore) = self.metastore.writable().filter(|_| intent.earlier_count.is_none()) else {
+        let Some(metastore) = self.writable.as_deref().filter(|_| intent.earlier_count.is_none()) else {
             return Ok(());
         };
         match metastore.note_request(commit).await {

@@ -3,6 +3,7 @@
 
 use std::time::{Duration, Instant};
 
+use holdfast_metastore::aws::SigV4;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::{Result, internal, unsupported};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
@@ -13,7 +14,6 @@ use tokio::sync::Mutex;
 use url::Url;
 
 use super::client::TIMEOUT;
-use crate::metastore::aws::SigV4;
 
 /// A bearer token.
 const TOKEN_VARIABLE: &str = "ICEBERG_TOKEN";

@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use chrono::DateTime;
 use holdfast_commit::{Answer, KeyClock, Unsettled};
+use holdfast_metastore::breaker::Breaker;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal, unsupported};
@@ -29,7 +30,6 @@ use url::Url;
 use super::auth::Authenticator;
 use super::lookup::Features;
 use super::place::levels_of;
-use crate::metastore::breaker::Breaker;
 
 pub const TIMEOUT: Duration = Duration::from_secs(10);
 pub const BACKOFF: Backoff = Backoff::from_millis(400, 800);

@@ -16,6 +16,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_commit::is_private;
+use holdfast_metastore::aws::SigV4;
+use holdfast_metastore::options::{Options, parse_url};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Properties;
 use holdfast_tables::error::{Result, unsupported};
@@ -31,11 +33,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::auth::Authenticator;
 use self::client::Client;
 use self::vending::{Access, StorageCredential, Vending};
-use super::aws::SigV4;
-use super::options::{Options, parse_url};
 use super::{Definition, Listed, Metastore, vends_nothing};
 use crate::iceberg::{IcebergTable, SentMetadata};
-use crate::write::Writable;
 use crate::{CatalogUrl, DEFAULT_CATALOG, DEFAULT_SCHEMA, View};
 
 /// What the query of a catalog's URL may hold.
@@ -243,10 +242,6 @@ impl Metastore for RestCatalog {
             view.schema = Some(DEFAULT_SCHEMA.to_owned());
         }
         Ok(Some(view))
-    }
-
-    fn writable(&self) -> Option<&dyn Writable> {
-        Some(self)
     }
 
     async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>> {

@@ -219,10 +219,6 @@ impl Metastore for Warehouse {
         }
         Ok(aliases)
     }
-
-    fn writable(&self) -> Option<&dyn Writable> {
-        Some(self)
-    }
 }
 
 #[async_trait]

@@ -32,7 +32,7 @@ async fn each_of_many_appends_that_two_coordinators_commit_at_once_makes_one_sna
     let twice = intents.iter().flat_map(|intent| [intent, intent]).zip(catalogs.iter().cycle());
     let verdicts = join_all(twice.map(|(intent, catalog)| commit(catalog, intent))).await;
     assert_eq!(verdicts, vec![Verdict::Applied; 40]);
-    let found = catalogs[1].metastore.writable().unwrap().relation("default", "t").await.unwrap();
+    let found = catalogs[1].writable.as_deref().unwrap().relation("default", "t").await.unwrap();
     let Some(crate::write::Relation::Table(table)) = found else { panic!("it is a table") };
     assert_eq!(table.snapshots().len(), 21);
     let files = std::fs::read_dir(format!("{}/metadata", table.location().trim_start_matches("file://"))).unwrap();
@@ -40,7 +40,7 @@ async fn each_of_many_appends_that_two_coordinators_commit_at_once_makes_one_sna
 }
 
 async fn table(catalog: &Catalog) -> Box<crate::iceberg::TableMetadata> {
-    let found = catalog.metastore.writable().unwrap().relation("default", "t").await.unwrap();
+    let found = catalog.writable.as_deref().unwrap().relation("default", "t").await.unwrap();
     let Some(crate::write::Relation::Table(table)) = found else { panic!("it is a table") };
     table
 }

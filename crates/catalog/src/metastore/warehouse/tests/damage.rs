@@ -122,7 +122,7 @@ async fn each_record_that_the_ledger_has_not_seen_is_checked_once() {
     let ledger = Arc::new(Highest::default());
     let start = || {
         let catalog = coordinator(&folder);
-        catalog.metastore.writable().unwrap().remember_in("local", ledger.clone());
+        catalog.writable.as_deref().unwrap().remember_in("local", ledger.clone());
         catalog
     };
     for seam in [2, 1024, 1025, 1500] {
@@ -172,7 +172,7 @@ async fn nothing_beneath_a_warehouses_mount_counts_as_written() {
     run(&writer, "a", create("a", IfExists::Fail)).await;
     let (intent, query) = (plan(&writer, "b", create("a", IfExists::Fail)).await, "q".parse().unwrap());
     let ledger = Unmounting(folder.path().into(), std::sync::Once::new());
-    unlucky.metastore.writable().unwrap().remember_in("local", Arc::new(ledger));
+    unlucky.writable.as_deref().unwrap().remember_in("local", Arc::new(ledger));
     let first_try = Commit {
         query: &query,
         owner: holdfast_protocol::NodeId::new(holdfast_protocol::Role::Coordinator, 1),
@@ -239,7 +239,7 @@ async fn only_init_begins_a_warehouse_and_only_once() {
     let folder = TempDir::new().unwrap();
     let catalog = coordinator(&folder);
     assert!(catalog.schemas().await.unwrap_err().message.contains("holdfast init warehouse:"));
-    assert!(!catalog.metastore.writable().unwrap().passes_probe().await);
+    assert!(!catalog.writable.as_deref().unwrap().passes_probe().await);
     assert_eq!(std::fs::read_dir(&folder).unwrap().count(), 0);
 
     let begun = join_all((0..8).map(async |_| setup(&folder).begin().await.unwrap())).await;

@@ -3,10 +3,9 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::TimeUnit;
+use holdfast_formats::hive::HiveOptions;
 use holdfast_tables::error::{Result, unsupported};
 use url::Url;
-
-use crate::hive::HiveOptions;
 
 pub struct Options(HashMap<String, String>);
 

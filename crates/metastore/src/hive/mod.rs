@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::future::try_join_all;
+use holdfast_formats::hive::{Column, DEFAULT_PARTITION, Description, Folder, HiveOptions, Partition, Partitions};
 use holdfast_tables::error::Result;
 use percent_encoding::percent_decode_str;
 
@@ -17,7 +18,6 @@ use self::thrift::Value;
 use super::options::Options;
 use super::{Definition, Metastore};
 use crate::CatalogUrl;
-use crate::hive::{Column, DEFAULT_PARTITION, Description, Folder, HiveOptions, Partition, Partitions};
 
 const DEFAULT_PORT: u16 = 9083;
 const PARTITIONS_PER_CALL: usize = 500;

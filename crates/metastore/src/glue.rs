@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use holdfast_formats::hive::{Column, Description, Folder, HiveOptions, Partition, Partitions};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal};
@@ -18,7 +19,6 @@ use super::breaker::Breaker;
 use super::options::{Options, parse_url};
 use super::{Definition, Metastore};
 use crate::CatalogUrl;
-use crate::hive::{Column, Description, Folder, HiveOptions, Partition, Partitions};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// Glue throttles readily.

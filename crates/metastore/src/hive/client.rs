@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::thrift::{Arguments, Value, encode_call, read_reply};
-use crate::metastore::breaker::Breaker;
+use crate::breaker::Breaker;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(20);

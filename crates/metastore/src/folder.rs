@@ -3,14 +3,14 @@
 use std::fmt::Display;
 
 use async_trait::async_trait;
+use holdfast_connector::{DEFAULT_SCHEMA, TableName};
 use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, corrupt};
 use holdfast_tables::storage::{Storage, parse_address};
 use object_store::path::{Path, PathPart};
 
-use super::{Definition, Metastore, Mounts, refuse_overlap};
-use crate::aliases::{Alias, Location, Matters, Place, links_in};
-use crate::{DEFAULT_SCHEMA, TableName};
+use super::{Definition, Location, Metastore, Mounts, refuse_overlap};
+use crate::places::{Alias, Matters, Place, links_in};
 
 #[derive(Debug)]
 pub struct FolderOfTables {
