@@ -78,5 +78,6 @@ async fn text_that_is_not_utf8_is_read_from_single_pages() {
     let town = file.windows(11).position(|bytes| bytes == b"town 300007").unwrap();
     file[town + 1] = 0xf6;
     std::fs::write(tables.path("t/a.parquet"), file).unwrap();
-    assert_eq!(tables.query("SELECT town FROM t WHERE id = 300007").await.unwrap(), "t\u{fffd}wn 300007");
+    let town = tables.query("SELECT town FROM t WHERE id = 300007").await.unwrap();
+    assert_eq!(*holdfast_functions::escaped_text::stored(&town), *b"t\xf6wn 300007");
 }
