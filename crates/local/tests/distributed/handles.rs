@@ -14,6 +14,7 @@ use holdfast_connector::statistics::of_table;
 use holdfast_connector::table::Table;
 use holdfast_local::Runner;
 use holdfast_plan::body::Assignment;
+use holdfast_plan::reuse::LEAST_WORK;
 use holdfast_plan::split::Split;
 use holdfast_protocol::{ErrorCode, QueryError, Repeatability, codec};
 use holdfast_scan::{ScanExec, SplitReader};
@@ -23,14 +24,14 @@ use holdfast_tables::schema::{TableColumn, schema_of};
 use crate::harness::{every_runner, partitioned, printed};
 
 const SOURCE: &str = "numbers";
-const SPLITS: i64 = 8;
-const ROWS_IN_SPLIT: i64 = 1000;
+const SPLITS: u64 = 8;
 
-/// The table of the numbers from 0, as `n`. A handle is the first number of its split.
+/// The table of the numbers from 0, as `n`. A handle is the range of its numbers.
 #[derive(Debug)]
 struct Numbers {
     columns: [TableColumn; 1],
     statistics: Statistics,
+    rows_in_split: u64,
     snapshot: Option<String>,
 }
 
@@ -49,9 +50,16 @@ impl Snapshot for Numbers {
     }
 
     async fn files(&self, _: Search<'_>) -> Result<Found, QueryError> {
-        let rows = ROWS_IN_SPLIT as u64;
-        let split =
-            |at| Split::of_handle(SOURCE, &format!("{}", at * ROWS_IN_SPLIT), self.snapshot.clone(), rows, 8 * rows);
+        let rows = self.rows_in_split;
+        let split = |at| {
+            Split::of_handle(
+                SOURCE,
+                &format!("{}..{}", at * rows, (at + 1) * rows),
+                self.snapshot.clone(),
+                rows,
+                8 * rows,
+            )
+        };
         Ok(Found::Listed(Pruned { splits: (0..SPLITS).map(split).collect(), clusterings: Vec::new() }))
     }
 }
@@ -74,8 +82,9 @@ struct Reader {
 impl SplitReader for Reader {
     fn read(&self, scan: ScanExec, _: usize) -> BoxStream<'static, Result<RecordBatch>> {
         let read = |split: &Split| {
-            let first = split.handle().unwrap().1.parse::<i64>().unwrap() + self.added.load(Ordering::Relaxed);
-            let numbers = Arc::new(Int64Array::from_iter_values(first..first + ROWS_IN_SPLIT));
+            let (first, end) = split.handle().unwrap().1.split_once("..").unwrap();
+            let [first, end] = [first, end].map(|it| it.parse::<i64>().unwrap() + self.added.load(Ordering::Relaxed));
+            let numbers = Arc::new(Int64Array::from_iter_values(first..end));
             let (columns, rows) = (&scan.spec().columns, RecordBatchOptions::new().with_row_count(Some(numbers.len())));
             let values = columns.iter().map(|_| numbers.clone() as _).collect();
             scan.filter_and_project(RecordBatch::try_new_with_options(schema_of(columns.iter()), values, &rows)?)
@@ -84,10 +93,11 @@ impl SplitReader for Reader {
     }
 }
 
-fn tables(snapshot: Option<&str>) -> MemoryTables {
+fn tables(snapshot: Option<&str>, rows_in_split: u64) -> MemoryTables {
     let numbers = Numbers {
         columns: [TableColumn::by_name(0, Field::new("n", DataType::Int64, false))],
-        statistics: of_table((SPLITS * ROWS_IN_SPLIT) as u64, vec![ColumnStatistics::new_unknown()]),
+        statistics: of_table(SPLITS * rows_in_split, vec![ColumnStatistics::new_unknown()]),
+        rows_in_split,
         snapshot: snapshot.map(str::to_owned),
     };
     MemoryTables([("t".to_owned(), Arc::new(Table::new(Box::new(Nowhere), "t", Arc::new(numbers))) as _)].into())
@@ -108,7 +118,7 @@ async fn handles_are_filtered_counted_and_joined_like_files() {
         let runner = with_reader(runner, &Arc::default());
         for snapshot in [Some("1"), None] {
             for (sql, expected) in queries {
-                let answer = runner.run(sql, &tables(snapshot)).await.unwrap();
+                let answer = runner.run(sql, &tables(snapshot, 1000)).await.unwrap();
                 assert_eq!(printed(&answer.batches), [expected], "{name}: {sql}");
             }
         }
@@ -122,7 +132,7 @@ async fn each_stage_that_reads_handles_is_volatile_unless_they_have_a_snapshot()
         let runner = with_reader(runner, &Arc::default());
         for (sql, snapshot) in queries.into_iter().flat_map(|sql| [(sql, Some("1")), (sql, None)]) {
             let mut scans = 0;
-            for stage in runner.run(sql, &tables(snapshot)).await.unwrap().stages {
+            for stage in runner.run(sql, &tables(snapshot, 1000)).await.unwrap().stages {
                 let assignment: Assignment = codec::decode(&stage.tasks[0].splits).unwrap();
                 assert_eq!(assignment.files().count(), 0, "a handle must not be probed as a file");
                 if !assignment.splits.is_empty() {
@@ -137,7 +147,7 @@ async fn each_stage_that_reads_handles_is_volatile_unless_they_have_a_snapshot()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn work_is_reused_only_within_one_snapshot() {
-    let (sql, reader) = ("select min(n) from t", Arc::<Reader>::default());
+    let (sql, reader) = ("select sum(n) from t", Arc::<Reader>::default());
     let mut runner = with_reader(partitioned(), &reader);
     (runner.rerun, runner.context.reuse_scope) = (false, Some("ann".into()));
     let (context, settings) = (&runner.context, &runner.settings);
@@ -145,9 +155,10 @@ async fn work_is_reused_only_within_one_snapshot() {
         [(Some("1"), 0, false), (Some("1"), 0, true), (Some("2"), 5, false), (None, 6, false), (None, 7, false)]
     {
         reader.added.store(added, Ordering::Relaxed);
-        let (tables, kept) = (tables(snapshot), &*runner.partials);
+        let sum: i64 = (added..added + (SPLITS * LEAST_WORK) as i64).sum();
+        let (tables, kept) = (tables(snapshot, LEAST_WORK), &*runner.partials);
         let answer = runner.run(sql, &tables).await.unwrap();
-        assert_eq!((printed(&answer.batches), answer.reused_bytes > 0), (vec![added.to_string()], is_reused));
+        assert_eq!((printed(&answer.batches), answer.reused_bytes > 0), (vec![sum.to_string()], is_reused));
         let planned = holdfast_planner::plan(sql, &tables, context, Default::default(), settings, runner.fleet, kept);
         assert_eq!(planned.await.unwrap().result_key.is_some(), snapshot.is_some());
     }
@@ -155,6 +166,6 @@ async fn work_is_reused_only_within_one_snapshot() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_worker_without_the_source_fails_the_scan() {
-    let error = partitioned().run("select count(*) from t", &tables(None)).await.err().unwrap();
+    let error = partitioned().run("select count(*) from t", &tables(None, 1000)).await.err().unwrap();
     assert!(error.code == ErrorCode::Internal && error.message.contains("no reader for the table t"), "{error}");
 }
