@@ -214,8 +214,8 @@ impl Fleet {
     }
 
     /// Returns those that are silent, set aside or draining.
-    pub fn inactive(&self) -> impl Iterator<Item = NodeId> {
-        self.inactive.iter().copied()
+    pub fn inactive(&self) -> &BTreeSet<NodeId> {
+        &self.inactive
     }
 
     /// Whether it takes tasks.

@@ -94,7 +94,13 @@ impl Attempts {
     /// Those that take up room in their lane's window. That is made of the slots of the workers that take tasks, so attempts on
     /// the others are left out: they may never end, and would keep their own rivals from starting.
     pub fn in_turn(&self, fleet: &Fleet) -> usize {
-        let elsewhere: u32 = fleet.inactive().map(|worker| self.count_on(worker, StageId(u32::MAX))).sum();
+        // Each live query is asked in each round, so this walks the shorter of the two lists.
+        let inactive = fleet.inactive();
+        let elsewhere: u32 = if self.by_worker.len() < inactive.len() {
+            self.by_worker.iter().filter(|((worker, _), _)| inactive.contains(worker)).map(|(_, count)| count).sum()
+        } else {
+            inactive.iter().map(|&worker| self.count_on(worker, StageId(u32::MAX))).sum()
+        };
         (self.running.len() - self.riders).saturating_sub(elsewhere as usize)
     }
 
@@ -161,7 +167,10 @@ impl Attempts {
 
     pub fn move_to(&mut self, fleet: &mut Fleet, lane: Lane) {
         let before = std::mem::replace(&mut self.lane, lane);
-        for attempt in self.running.values().filter(|it| lane != before && !it.rides) {
+        if lane == before {
+            return;
+        }
+        for attempt in self.running.values().filter(|it| !it.rides) {
             fleet.attempt_ended(attempt.worker, before);
             fleet.attempt_started(attempt.worker, lane);
         }
