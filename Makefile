@@ -10,7 +10,7 @@ CARGO_DENY := .cache/cargo-deny-0.22.3/bin/cargo-deny
 # The build for tests. Our own crates have assertions and overflow checks, and their safety rules can be switched off,
 # to show that the tests notice. It has a folder of its own, so its binary is never taken for the real one.
 SABOTAGE := --release --target-dir target/sabotage --features holdfast/sabotage,holdfast-simulator/sabotage \
-	--config profile.release.debug-assertions=true --config profile.release.overflow-checks=true
+	--config .cargo/sabotage.toml
 SWEEPS := ten_thousand_seeds the_promises_hold_when manifest::tests::damage joins_of_every_type windows::frames_of
 
 .PHONY: build dist check quick demo docs engine-version wheel install prepare lint test libraries release sabotage \
@@ -46,11 +46,12 @@ wheel: dist
 	python3 -m pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir dist ./python
 	@ls dist/*.whl
 
-# First all that builds or downloads, side by side, and then all tests. The independent check needs an idle machine.
+# First all that builds or downloads, side by side, and then the passes of pytest. Rust's tests go with the builds, as their
+# hundreds of threads would starve the nodes of fault tests. The independent check needs an idle machine.
 test:
 	rm -f .cache/times/parts.txt
-	scripts/timed all-builds $(MAKE) --jobs --output-sync=target prepare lint release sabotage
-	scripts/timed all-tests $(MAKE) --jobs --keep-going --output-sync=target test-rust test-python test-assertions test-reuse
+	scripts/timed all-builds $(MAKE) --jobs --output-sync=target prepare lint release test-rust
+	scripts/timed all-passes $(MAKE) --jobs --keep-going --output-sync=target test-python test-assertions test-reuse
 	$(MAKE) test-check
 	@cat .cache/times/parts.txt
 
@@ -88,9 +89,9 @@ sabotage: libraries
 	scripts/timed sabotage $(CARGO) build $(SABOTAGE) --workspace --bin holdfast --tests
 
 # The contract tests of the ledger and the store run against etcd and S3 too when they find them.
-test-rust: install release sabotage
-	CARGO=$(CARGO) scripts/timed rust $(ISOLATED) nice scripts/services scripts/rust-tests $(SABOTAGE)
-	nice $(CARGO) test --release --workspace --doc --quiet
+test-rust: install sabotage
+	CARGO=$(CARGO) scripts/timed rust $(ISOLATED) scripts/services nice -n 19 scripts/rust-tests $(SABOTAGE)
+	nice $(CARGO) test $(SABOTAGE) --workspace --doc --quiet
 
 # The three passes of pytest share the machine in proportion to their work, so that they end together.
 test-python: install release sabotage
