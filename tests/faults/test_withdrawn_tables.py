@@ -1,11 +1,13 @@
 """The table of a `CREATE` that has failed leaves its REST catalog at once, and its folder is cleared."""
 
 import pyarrow as pa
+import pytest
 
 from harness import wait_until
 from harness.services.gateway import Gateway
+from harness.services.iceberg_rest import IcebergRest
 from harness.system.files import matches
-from harness.workloads.lake import Lake, lake_cluster
+from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from tests.faults.test_clones import PUBLISH
 from tests.faults.test_restored_writes import Backup, held_up
 
@@ -40,3 +42,30 @@ def test_a_purged_tables_lost_files_go_though_strays_are_beside_them(iceberg_res
         lake.gateway.on(PUBLISH, overtake)
         assert lake.run("CREATE TABLE t AS SELECT 1 AS n") == "ALREADY_EXISTS"
         wait_until(lambda: not matches(folder, "t_*/**/[!.]*.*"), "the files to go")
+
+
+@pytest.mark.parametrize("metadata", ["is cleared with the folder", "is lost"])
+def test_a_replayed_create_that_has_no_metadata_does_not_stay_in_the_catalog(metadata, tmp_path):
+    def replay_once_more(drop):
+        answer = drop.forward()
+        replays.append(late[0].forward())
+        return answer
+
+    def lose_metadata(load):
+        [file.unlink(missing_ok=True) for file in matches(server.warehouse / lake.schema, "t_*/metadata/*.json")]
+        replays.append(load)
+        return load.forward()
+
+    with IcebergRest(tmp_path / "server") as server, lake_cluster(tmp_path / "cluster", server.url) as own:
+        lake, replays = Lake(*own, server.pyiceberg()), []
+        late = lake.keep("assert-create", lambda: lake.direct("CREATE TABLE t AS SELECT 2 AS n"))
+        assert lake.run("CREATE TABLE t AS SELECT 1 AS n") == "ALREADY_EXISTS"
+        if metadata == "is lost":
+            lake.direct("DROP TABLE t")
+            lake.gateway.on(f"^GET {late[0].path} ", lose_metadata, ALWAYS)
+        else:
+            lake.gateway.on(f"^DELETE {late[0].path}", replay_once_more)
+        assert late[0].forward().status == 200
+        wait_until(lambda: replays, "the collector")
+        wait_until(lambda: not lake.leftovers(), "the private name to go", 30)
+        assert lake.contents() == ({} if metadata == "is lost" else {"t": [2]})

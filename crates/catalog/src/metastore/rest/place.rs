@@ -116,17 +116,27 @@ impl Found {
         decoding(&self.metadata_file, || serde_json::from_str(self.metadata.get()))
     }
 
-    /// Metadata files that are called `v1.metadata.json` and so on are those of a catalog that keeps its state in folders,
-    /// as SeaweedFS's does. It deletes a table's or a schema's whole folder with it.
     pub fn is_a_folder(&self) -> bool {
-        let version = self.metadata_file.rsplit('/').next().and_then(|file| file.strip_prefix('v')?.split_once('.'));
-        version.is_some_and(|(number, _)| number.parse::<u64>().is_ok())
+        is_of_a_folder(&self.metadata_file)
     }
+}
+
+/// Metadata files that are called `v1.metadata.json` and so on are those of a catalog that keeps its state in folders,
+/// as SeaweedFS's does. It deletes a table's or a schema's whole folder with it.
+fn is_of_a_folder(metadata_file: &str) -> bool {
+    let version = metadata_file.rsplit('/').next().and_then(|file| file.strip_prefix('v')?.split_once('.'));
+    version.is_some_and(|(number, _)| number.parse::<u64>().is_ok())
 }
 
 impl RestCatalog {
     pub(super) async fn load_at(&self, kind: Kind, place: &Place) -> Result<Option<Found>> {
         self.client.get(&route(kind, place), &[]).await?.map(Found::new).transpose()
+    }
+
+    /// Whether the catalog has only a name here, as its metadata file is gone, and would delete no folder with it.
+    pub(super) async fn is_dangling(&self, kind: Kind, place: &Place) -> Result<bool> {
+        let loaded = self.client.get_unless_file_is_missing::<IgnoredAny>(&route(kind, place)).await?;
+        Ok(loaded.is_err_and(|file| !is_of_a_folder(&file)))
     }
 
     pub(super) async fn load_if_meant(&self, kind: Kind, place: &Place, uuid: &str) -> Result<Option<Found>> {
@@ -144,7 +154,7 @@ impl RestCatalog {
         struct Described {
             /// Tells the catalog's answer from other JSON.
             #[serde(rename = "namespace")]
-            _levels: serde::de::IgnoredAny,
+            _levels: IgnoredAny,
             #[serde(default)]
             properties: Value,
         }

@@ -147,7 +147,7 @@ impl Tidier<'_> {
     /// For a `CREATE`. It fails while a lease keeps anything, so that a later sweep comes back.
     async fn remove_private_names(&self, holding: Option<&Place>, home: &Place, has_strays: bool) -> Result<()> {
         // The names are listed first, so that whoever has made one has taken its lease by now.
-        let (mut places, parking) = (self.strays(home, has_strays).await?, self.parking().await?);
+        let (mut places, parking) = (self.drop_dangling(home, has_strays).await?, self.parking().await?);
         if let Some(namespace) = &parking {
             places.extend(self.catalog.places_in(Kind::Table, namespace).await?);
         }
@@ -187,10 +187,24 @@ impl Tidier<'_> {
         if let (Some(tombstone), Operation::Write(write)) = (tombstone, &self.intent.operation) {
             if !is_applied && !self.catalog.was_created(self.intent, write, self.storage, false).await? {
                 tombstone.clear_metadata().await?;
+                self.drop_dangling(home, has_strays).await?;
             }
             tombstone.remove().await;
         }
         Ok(())
+    }
+
+    /// Drops the private names whose metadata file is gone, and returns the others. A late request to create the relation
+    /// leaves such a name if its folder is cleared just then. Nobody can load it, which holds up every search of the catalog.
+    async fn drop_dangling(&self, home: &Place, has_strays: bool) -> Result<Vec<Place>> {
+        let (kind, mut others) = (kind_of(&self.intent.operation), Vec::new());
+        for place in self.strays(home, has_strays).await? {
+            match self.catalog.is_dangling(kind, &place).await? {
+                true => self.ask(requests::drop(kind, &place, None)).await?,
+                false => others.push(place),
+            }
+        }
+        Ok(others)
     }
 
     /// Whether the catalog's own state has failed the statement. After any other failure, a clone may yet complete it.
