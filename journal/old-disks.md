@@ -26,6 +26,8 @@ The rule is at the top of `crates/ledger/src/kv/etcd/disk_check.rs`.
 The number is a second late, so a disk that lacks only that second passed. If no member runs, each check now leaves the term and index of its log's last entry in the store, and waits for the others'.
 The majority whose logs end latest starts first. It has the longest log, and those in it that lag are a minority, so nothing more is needed: not even that the longest is seen to run.
 
+A note may be left from an earlier start at the same number, so [it counts only once it changes](bugs/cluster-old-note-passes-an-old-disk.md), which a waiting check makes it do at each look.
+
 After `--wait-for-all-seconds`, or beside a running member that has left no note, the number alone decides. So the restart of one member never waits, and a power cut that kills a machine for good costs five more minutes.
 That time is a guess at how far apart machines boot.
 

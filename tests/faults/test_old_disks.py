@@ -38,6 +38,8 @@ class Outage:
 
     def __init__(self, etcd: Etcd, s3, cluster: Cluster, old_disk: Path):
         self.etcd, self.cluster, self.old_disk, self.checks = etcd, cluster, old_disk, []
+        # As once the wait for all members' logs is over.
+        self.wait_for_all_seconds: int | None = 0
         client = cluster.start(1, 1).client()
         self.current = etcd.leader()
         self.restored, self.lagging = (member for member in etcd.members if member is not self.current)
@@ -55,8 +57,7 @@ class Outage:
         self.old_disk.rename(self.restored.data_dir)
 
     def check(self, member: Member, **options) -> Process:
-        """As once the wait for all members' logs is over."""
-        options = {"wait_for_all_seconds": 0} | options
+        options = {"wait_for_all_seconds": self.wait_for_all_seconds} | options
         options = {"etcd_data_dir": member.data_dir, "member": member.endpoint, "store": self.cluster.store} | options
         command = [paths.BINARY, "check-disk", *flags({"ledger": self.cluster.ledger} | options)]
         log = self.cluster.folder / f"logs/check-{len(self.checks)}.log"
@@ -102,7 +103,25 @@ def test_an_old_disk_elects_no_leader_that_lacks_a_confirmed_query(outage):
     outage.assert_nothing_is_lost()
 
 
-def test_an_old_disk_waits_beside_a_running_member_that_lags(outage):
+def test_nor_does_it_with_the_default_wait(outage):
+    outage.wait_for_all_seconds = None
+    outage.put_back_old_disk()
+    checks = {member: outage.check(member) for member in (outage.restored, outage.lagging)}
+    for check in checks.values():
+        assert_waits(check, f"to compare its log with that of {outage.current.endpoint}.")
+
+    outage.start(outage.current)
+    first = wait_until(lambda: next((member for member in checks if not checks[member].alive), None), "a start")
+    [second] = checks.keys() - {first}
+    assert_waits(checks[second], "most members have longer logs")
+    outage.start(first, checks[first])
+    outage.start(second, checks[second])
+    outage.assert_nothing_is_lost()
+
+
+@pytest.mark.parametrize("wait", [0, None])
+def test_an_old_disk_waits_beside_a_running_member_that_lags(wait, outage):
+    outage.wait_for_all_seconds = wait
     outage.put_back_old_disk()
     outage.lagging.process.log.unlink()
     outage.etcd.restart(outage.lagging)
@@ -115,7 +134,7 @@ def test_two_sound_disks_start_after_a_power_cut_though_one_lags(outage):
     outage.start(outage.lagging)
     outage.assert_nothing_is_lost()
 
-    check = outage.check(outage.current, store="s3://no-such-bucket/store")
+    check = outage.check(outage.current, store="s3://no-such-bucket/store", wait_for_all_seconds=None)
     assert check.wait() == 0
     assert "most members serve without this one" in check.tail()
 
@@ -151,6 +170,7 @@ def test_two_sound_disks_start_though_an_old_one_has_passed_and_stays_down(outag
 
 
 def test_a_store_that_is_not_the_ledgers_lets_no_used_disk_pass(outage, s3, new_cluster, tables):
+    outage.wait_for_all_seconds = None
     outage.put_back_old_disk()
     other = new_cluster(tables).start(1, 0)
     for store in s3.new_url(), other.store:
@@ -159,10 +179,11 @@ def test_a_store_that_is_not_the_ledgers_lets_no_used_disk_pass(outage, s3, new_
 
 
 def test_a_disk_passes_before_the_first_coordinator_has_run(outage, s3):
+    outage.wait_for_all_seconds = None
     assert outage.check(outage.current, ledger=outage.etcd.new_url(), store=s3.new_url()).wait() == 0
 
 
-@pytest.mark.parametrize("third", ["comes back", "is dead"])
+@pytest.mark.parametrize("third", ["comes back", "has left a note at an earlier start", "is dead"])
 def test_after_a_power_cut_the_logs_are_compared(third, outage, s3):
     """The store's number is from before the old disk was copied, as when that lacks only the last second."""
     for node in outage.cluster.nodes:
@@ -183,10 +204,15 @@ def test_after_a_power_cut_the_logs_are_compared(third, outage, s3):
         assert outage.current.endpoint in first.tail()
         outage.start(outage.lagging, outage.check(outage.lagging, wait_for_all_seconds=3600))
     else:
+        if third != "comes back":
+            earlier = outage.check(outage.current, etcd_data_dir=outage.old_disk, wait_for_all_seconds=3600)
+            assert_waits(earlier, "to compare its log")
+            earlier.kill()
         outage.put_back_old_disk()
         checks = {it: outage.check(it, wait_for_all_seconds=3600) for it in (outage.restored, outage.lagging)}
         for check in checks.values():
             assert_waits(check, f"to compare its log with that of {outage.current.endpoint}.")
+        assert not happens(lambda: not all(check.alive for check in checks.values()), 3)
         longest = outage.check(outage.current, wait_for_all_seconds=3600)
         first = wait_until(lambda: next((member for member in checks if not checks[member].alive), None), "a start")
         [last] = checks.keys() - {first}

@@ -4,6 +4,9 @@
 //! majority whose logs end latest starts first. Those among them that lag are too few to elect a leader by themselves.
 //!
 //! It needs every member's log. So it is given up after a time, or if a member runs that has not shown its log.
+//!
+//! A note may be left from an earlier start, and its log have grown since. So a check writes its note anew at each look,
+//! and a peer's counts only once it has been seen to change, or the peer runs.
 
 use std::cmp::Reverse;
 
@@ -19,14 +22,15 @@ impl DiskCheck {
     pub(super) async fn obstacle_in_comparison(&mut self, latest: u64) -> Result<Option<String>, LedgerError> {
         let Some(own) = self.show_log(latest).await?.filter(|_| !self.has_waited_for_all()) else { return Ok(None) };
         let (mut ends, mut missing) = (vec![(Reverse(own), self.member)], Vec::new());
-        for peer in self.peers() {
+        for peer in Vec::from_iter(self.peers()) {
             // In this order, since a peer leaves its note before it starts.
             let is_running = is_listening(&self.addresses()[peer]).await;
             let note = within_time(self.read_object(&self.note_of_log(peer, latest))).await?;
-            match note.and_then(|text| LogEnd::parse(&text)) {
+            let note = note.filter(|text| is_running || self.first_notes.entry(peer).or_insert(text.clone()) != text);
+            match note.and_then(|text| LogEnd::parse(text.split(|byte| *byte == b'\n').next()?)) {
                 Some(end) => ends.push((Reverse(end), peer)),
                 None if is_running => return Ok(None),
-                None => missing.push(self.addresses()[peer].as_str()),
+                None => missing.push(self.addresses()[peer].clone()),
             }
         }
         let longest = self.wait_for_all.as_secs();
@@ -56,9 +60,13 @@ impl DiskCheck {
     /// Leaves a note of where this member's log ends. `None` if it has no log, or the store takes no note.
     async fn show_log(&mut self, latest: u64) -> Result<Option<LogEnd>, LedgerError> {
         let note = self.note_of_log(self.member, latest);
-        if self.shown.as_ref().is_none_or(|(shown, _)| *shown != note) {
-            let Some(end) = self.read_disk(data_dir::end_of_log).await? else { return Ok(None) };
-            let is_shown = within_time(self.store.put(&note, end.to_string().into())).await.is_ok();
+        let shown = self.shown.as_ref().filter(|(shown, _)| *shown == note).map(|(_, end)| *end);
+        let end = if shown.is_some() { shown } else { self.read_disk(data_dir::end_of_log).await? };
+        let Some(end) = end else { return Ok(None) };
+        let text = format!("{end}\n{:?}", self.began.elapsed());
+        let is_shown = within_time(self.store.put(&note, text.into())).await.is_ok();
+        if shown.is_none() {
+            self.first_notes.clear();
             self.shown = is_shown.then_some((note, end));
         }
         Ok(self.shown.as_ref().map(|(_, end)| *end))

@@ -63,6 +63,8 @@ pub struct DiskCheck {
     wait_for_all: Duration,
     /// The note in which this member has shown the end of its log.
     shown: Option<(Path, data_dir::LogEnd)>,
+    /// The text that each peer's such note had when it was first read.
+    first_notes: HashMap<usize, Bytes>,
 }
 
 /// Each has its reason, for the operator.
@@ -92,6 +94,7 @@ impl DiskCheck {
             began: Instant::now(),
             wait_for_all,
             shown: None,
+            first_notes: HashMap::new(),
         })
     }
 
