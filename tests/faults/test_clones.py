@@ -62,7 +62,9 @@ def test_a_copy_keeps_the_files_that_the_original_is_committing(kind, copy, s3, 
                 its_url = read_only.url + SAME_CATALOG if is_refused else None
                 with scene.restored(int(is_refused), its_url, may_defer=True) as client:
                     is_refused or client.cancel("w")
-                    assert client.wait_ended("w")["state"] == ("failed" if is_rest else "cancelled")
+                    status = client.wait_ended("w")
+                    assert status["state"] == ("failed" if is_rest else "cancelled")
+                    assert is_refused or not is_rest or status["error"]["code"] == "COMMIT_UNKNOWN"
                 assert request.forward().status == 200
             assert real.client().wait_ended("w")["state"] == "complete"
             assert len(scene.query(real.client(), "SELECT v FROM t WHERE v <> 'first'")) == 3

@@ -169,7 +169,8 @@ def test_no_later_cancel_wins_once_one_was_too_late(iceberg_rest, tmp_path):
             client = cluster.start(1, 0).client()
             assert client.cancel("w")["committing"]
             gateway.clear()
-            assert client.cancel("w")["state"] != "cancelled"
+            status = client.cancel("w")
+            assert status["committing"] or status["error"]["code"] == "COMMIT_UNKNOWN"
             assert client.wait_ended("w")["error"]["code"] == "COMMIT_UNKNOWN"
 
 
@@ -227,6 +228,9 @@ def test_a_newcomer_that_reaches_neither_that_peer_nor_the_catalog_goes_by_the_t
         gateway.on(".", lambda _: Answer(503), ALWAYS)
         for url in newcomer.url, f"http://127.0.0.1:{port}":
             assert Client([url]).cancel(query)["state"] == "cancelled"
+        gateway.clear(), owner.thaw(), cluster.add_worker()
+        assert Client([owner.url]).wait_ended(query)["state"] == "cancelled"
+        assert lake.contents() == {"t": [1]}
 
 
 def test_after_a_restart_a_write_is_taken_over_though_its_catalog_is_slow(iceberg_rest, tmp_path):
