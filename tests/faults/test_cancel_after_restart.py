@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import wait_until
+from harness import Client, Cluster, wait_until
 from harness.services.gateway import Answer, Gateway
 from harness.services.s3 import s3_env
 from harness.system.files import matches
@@ -78,3 +78,32 @@ def test_a_write_that_a_forgotten_history_is_committing_is_not_called_cancelled(
                 client.cancel("w")
                 assert client.wait_ended("w")["error"]["code"] == "COMMIT_UNKNOWN"
             assert late.forward().status == 200
+
+
+def test_an_empty_ticket_that_a_late_request_has_brought_back_does_not_outweigh_the_catalog(iceberg_rest, tmp_path):
+    scene = Backup(tmp_path, iceberg_rest.url, "insert")
+    [ticket] = matches(iceberg_rest.warehouse / scene.schema, "**/_pending*")
+    with scene.cluster("real") as real:
+        assert real.start(1, 1).client().wait_ended("w")["state"] == "complete"
+    ticket.touch()
+    with scene.cluster("backup") as restored:
+        assert restored.start(1, 0).client().cancel("w")["state"] == "complete"
+
+
+@pytest.mark.parametrize("protocol", ["ours", "Trino's"])
+def test_a_recorded_cancel_ends_a_write_whose_owner_was_only_frozen(protocol, s3, tmp_path):
+    with Gateway(s3.endpoint) as bucket:
+        settings = {"catalog": f"holdfast=warehouse:{s3.new_url()}"}
+        with Cluster(tmp_path, None, env=s3_env(bucket.url), coordinator=settings) as cluster:
+            [owner], session = cluster.start(1, 1).coordinators, {"catalog": "holdfast", "schema": "default"}
+            cluster.client().query("CREATE TABLE t AS SELECT 'first' AS v", **session)
+            cluster.workers[0].kill()
+            cluster.client().submit(STATEMENTS["delete"], id="w", **session)
+            owner.freeze(), bucket.on(".", lambda _: Answer(503), ALWAYS)
+            newcomer = Client([cluster.add_coordinator().url])
+            path = "/v1/queries/w" if protocol == "ours" else "/v1/query/w"
+            answer = newcomer.request("DELETE", path, headers={"X-Trino-User": "anonymous"})
+            assert answer.status == 503 and b"the cancel is recorded" in answer.body
+            cluster.coordinators[1].kill(), bucket.clear(), owner.thaw(), cluster.add_worker()
+            assert cluster.client().wait_ended("w")["state"] == "cancelled"
+            assert cluster.client().query("TABLE t", **session).rows == [("first",)]

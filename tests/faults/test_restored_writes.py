@@ -236,7 +236,7 @@ def test_a_newcomer_that_reaches_neither_that_peer_nor_the_catalog_goes_by_the_t
 def test_after_a_restart_a_write_is_taken_over_though_its_catalog_is_slow(iceberg_rest, tmp_path):
     with Gateway(iceberg_rest.url) as gateway:
         scene = Backup(tmp_path, gateway.url, "insert")
-        # With an empty ticket the catalog would not be asked.
+        # With an empty ticket the catalog would not be waited for.
         [ticket] = matches(iceberg_rest.warehouse / scene.schema, "**/_pending*")
         ticket.write_text("committing")
         # That is longer than a first look waits.

@@ -9,13 +9,19 @@
 //! | A warehouse's log and index | its own statements | the outcome, by token and by request |
 //! | A table's [snapshots](super::traces) | writes of rows, until they expire | that it was made, by token and by [request](super::fingerprint) |
 
+use std::time::Duration;
+
 use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 use holdfast_tables::error::Result;
+use tokio::time::timeout;
 
 use super::ticket::Progress;
 use super::{Commit, Fingerprint, Intent, Operation, Unsettled, Writable, will_pass};
 use crate::Catalog;
 use crate::metastore::Step;
+
+/// How long a catalog is given to contradict an empty ticket.
+const GLANCE: Duration = Duration::from_secs(2);
 
 /// A statement that has been committed.
 pub struct Committed {
@@ -37,14 +43,15 @@ impl Catalog {
     /// Whether any history has committed the intent. Fails with `COMMIT_UNKNOWN` if nothing is left to tell by.
     pub async fn committed(&self, intent: &Intent) -> Result<Option<Committed>> {
         let progress = self.progress(intent).await;
-        if progress == Ok(Some(Progress::Unsent)) {
+        // A late copy of the request that stored the ticket makes it empty again, so a prompt catalog goes before it.
+        if progress == Ok(Some(Progress::Unsent)) && timeout(GLANCE, self.is_in_catalog(intent)).await != Ok(Ok(true)) {
             return Ok(None);
         }
         if let Some(Step::Committed { rows }) = self.witnessed(intent).await {
             return Ok(Some(Committed { rows }));
         }
         let Operation::Write(write) = &intent.operation else { return Ok(None) };
-        if self.writable(&intent.catalog)?.has_made(intent, write, &self.readers.storage).await? {
+        if self.is_in_catalog(intent).await? {
             return Ok(Some(Committed { rows: self.rows_added(intent).await.ok().flatten() }));
         }
         match progress {
@@ -143,6 +150,11 @@ impl Catalog {
     async fn progress(&self, intent: &Intent) -> Result<Option<Progress>> {
         let Operation::Write(write) = &intent.operation else { return Ok(None) };
         write.progress(&self.readers.storage).await
+    }
+
+    async fn is_in_catalog(&self, intent: &Intent) -> Result<bool> {
+        let Operation::Write(write) = &intent.operation else { return Ok(false) };
+        self.writable(&intent.catalog)?.has_made(intent, write, &self.readers.storage).await
     }
 
     async fn witnessed(&self, intent: &Intent) -> Option<Step> {

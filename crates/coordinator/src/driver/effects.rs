@@ -75,7 +75,11 @@ impl Effects {
         }
         let started = Instant::now();
         let share = self.quota.share_at(&query, position);
-        let outcome = match self.ledger.append_within(&query, position, &record, &share).await {
+        let appended = match self.heed_recorded_cancel(&query, position, &record).await {
+            Ok(false) => self.ledger.append_within(&query, position, &record, &share).await,
+            has_ended => has_ended.map(|_| (Appended::Conflict, 0)),
+        };
+        let outcome = match appended {
             Ok((Appended::Written, bytes)) => {
                 self.quota.charge_more(&query, bytes);
                 self.logs.appended(&query, position, &record);

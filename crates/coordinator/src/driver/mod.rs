@@ -10,6 +10,7 @@ mod effects;
 mod encoding;
 mod files;
 mod links;
+mod recorded_cancel;
 mod search;
 
 use std::collections::HashMap;

@@ -99,10 +99,10 @@ impl Recovery {
             return Ok(None);
         }
         let has_begun = match tokio::time::timeout(BRIEF_LOOK, self.node.commits.has_begun(log)).await.ok().flatten() {
-            Some(false) => return Ok(None),
+            Some(false) if has_owner => return Ok(None),
             // Its owner has asked the catalog already, but this may be a clone whose original has made it since.
             None if has_owner => return Ok(self.completion_in_warehouse(log).await),
-            known => known.is_some(),
+            known => known == Some(true),
         };
         let completion = self.completion_while_orphaned(log).await.map_err(|cause| Untold { cause, has_begun })?;
         let is_in_doubt = has_begun && self.node.commits.inherited.may_contain(&log.id);
