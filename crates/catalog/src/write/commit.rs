@@ -82,11 +82,6 @@ pub trait Fence: Sync {
         false
     }
 
-    /// Whether every coordinator that could take the query over would find its receipt in a record of several appends.
-    fn allows_groups(&self) -> bool {
-        false
-    }
-
     /// Whether [`Catalog::can_write`] holds on another coordinator.
     async fn can_peer_write(&self, _catalog: &str) -> bool {
         false
@@ -184,8 +179,7 @@ impl Catalog {
         if !locks.is_empty() {
             commit.fence.lock(&intent.token, &locks).await?;
         }
-        let append =
-            metastore.waiting_appends().filter(|_| commit.fence.allows_groups()).and_then(|it| it.join(commit));
+        let append = metastore.waiting_appends().and_then(|it| it.join(commit));
         let _turn = self.turns.of(intent.to_string()).lock_owned().await;
         if let Some(outcome) = append.and_then(|append| append.outcome()) {
             return outcome;

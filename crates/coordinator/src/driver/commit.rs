@@ -186,10 +186,6 @@ impl Fence for Turn<'_> {
         !self.progress.is_last_to_try || self.effects.ledger.is_refused_by_store().await
     }
 
-    fn allows_groups(&self) -> bool {
-        true
-    }
-
     async fn can_peer_write(&self, catalog: &str) -> bool {
         self.effects.membership.any_peer(calls::CAN_WRITE, &catalog).await
     }

@@ -34,10 +34,6 @@ impl crate::Queries for NoQueries {
 
 #[async_trait]
 impl Fence for NoFence {
-    fn allows_groups(&self) -> bool {
-        true
-    }
-
     async fn check(&self) -> Result<()> {
         Ok(())
     }
