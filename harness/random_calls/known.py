@@ -4,6 +4,7 @@ docs/sql.md lists the defects that give another answer.
 """
 
 import re
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -42,17 +43,32 @@ DEFECTS = {
 # Trino has mended these since, as tests/sql/mended.sql shows. Each has a test of our value beside Trino's.
 MENDED: dict[str, Callable[[Any, Any], bool]] = {
     r'"round"\(.*, CAST\(-\d{3,} AS': lambda ours, theirs: (ours, theirs) == (0, "NaN"),
-    r'"format_number"\(.*(-\d|e308|NaN|Infinity)': lambda ours, _: (
-        re.fullmatch(r"-(\d\d?\d?|\d\d\.\d|\d\.\d\d?)[KMBTQ]|-?\d{4,}Q|-?Infinity|NaN", ours) is not None
+    r"\"format_number\"\((DOUBLE|REAL) 'NaN'": lambda ours, theirs: (ours, theirs) == ("NaN", "0"),
+    r"\"format_number\"\((DOUBLE|REAL) '-?Infinity'": lambda ours, theirs: (
+        (ours, theirs) in [("Infinity", "9223Q"), ("-Infinity", "-9223.37Q")]
     ),
+    r"\"format_number\"\(DOUBLE '.*e308'": lambda ours, theirs: (
+        (ours, theirs) == (f"{sys.float_info.max / 1e3 / 1e3 / 1e3 / 1e3 / 1e3:.0f}Q", "9223Q")
+    ),
+    r'"format_number"\(.*-\d': lambda ours, theirs: _has_fewer_places(ours, theirs),
     r'"r?trim"\(CAST\(.*? AS char\(\d+\)\),': lambda ours, theirs: ours.rstrip(" ") == theirs,
-    r'"date_diff"\(.*timestamp\([4-9]\) with time zone': lambda ours, theirs: abs(ours - theirs) == 1,
+    # Only the calendar's units go by clocks, and only a first value outside UTC has other clocks.
+    r"\"date_diff\"\([^,]*'(day|week|month|quarter|year)'[^,]*, (?![^,]*UTC).*timestamp\([4-9]\) with time zone": (
+        lambda ours, theirs: abs(ours - theirs) == 1
+    ),
 }
 # A date plus hours has another type here. Trino takes it only if the date is NULL.
 _NULL_PLUS_HOURS = re.compile(r"CAST\(NULL AS date\) [+-] INTERVAL")
 _REFUSALS = ("outside the years 1678 to 2261", "word_stem in the language")
 # Trino's solver stops at an error of 1e-9 in the value, however small that is.
 _SOLVED, _SOLVER_ERROR = '"inverse_beta_cdf"', 2e-9
+
+
+def _has_fewer_places(ours: str, theirs: str) -> bool:
+    """Whether ours is Trino's negative number with a unit, rounded to three digits."""
+    ours_number, their_number = float(ours.rstrip("KMBTQ")), float(theirs.rstrip("KMBTQ"))
+    places = (their_number > -100) + (their_number > -10)
+    return their_number < 0 and ours[-1] == theirs[-1] and ours_number == round(their_number, places)
 
 
 def is_known(sql: str, ours: Answer, theirs: Answer) -> bool:
