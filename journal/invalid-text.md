@@ -69,11 +69,12 @@ It deleted the lineage in planning (450 lines), the four treatments of a column,
 
 **A wrong guess.** For bytes above all characters, the first draft took U+10FFFF as the character before them. `ÿ\xFC` then sorted after `\xC4A`, whose form begins with `ÿ` and U+10FFFF. It is U+10FFFE now.
 
-**What valid text pays.** A function of characters looks at each text's length, and at its last bytes if that is a multiple of 32. That was not timed.
+**What valid text pays.** A function of characters looks at each text's length, and at its last bytes if that is a multiple of 32. That takes about 4 ns a value on a loaded machine:
+`length` and `upper` take 13% more CPU than in `e79e07d1`, and `CREATE TABLE AS` 2%.
 Only a `LIKE` of an ASCII prefix is left to DataFusion, which would see the escaped form. Footers now prune by bounds that are not ASCII again. Manifests still do not, since Iceberg's Java writer orders replaced text.
 
 **What differs from Trino.**
 - A bad byte counts as one character. Trino's `length` skips those from 0x80 to 0xBF.
 - `checksum` and the sketches hash the escaped form, and `codepoint` gives the private-use character.
-- Valid text is changed only if it was made to imitate an escaped one, with two noncharacters in their exact places. One with U+10FFFF may sort on the wrong side of an invalid one.
+- Valid text is changed only if it was made to imitate an escaped one, with two noncharacters in their exact places. That and the next are [a bug](bugs/tables-valid-text-taken-for-escaped.md). One with U+10FFFF may sort on the wrong side of an invalid one.
 - In a batch that has an invalid text, the 128 private-use characters from U+10FE80 count as four each.

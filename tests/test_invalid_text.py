@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import Client, Cluster
+from harness import Client, Cluster, QueryFailed
 from harness.known_issues import outcome
 
 pytestmark = pytest.mark.xdist_group("invalid-text")
@@ -52,6 +52,8 @@ def client(tmp_path_factory) -> Iterator[Client]:
     pair = text([b"caf\xe8", b"caf\xe9"])
     nested = {"l": pa.ListArray.from_arrays([0, 2, 2], pair), "r": pa.StructArray.from_arrays([pair], ["a"])}
     write("twins", nested | {"id": [0, 1], "town": pair})
+
+    write("latin", {"id": range(4), "town": text([b"\xc6r\xf8", b"Skagen", b"K\xf8ge 5%", b"K\xf8ge\\"])})
 
     late = {"id": range(ROWS), "town": text([b"\xfc" if id == BAD_ROW else b"town %d" % id for id in range(ROWS)])}
     write("whole", late, use_dictionary=False)
@@ -223,6 +225,18 @@ def test_a_bad_value_after_many_good_ones(client):
 )
 def test_conditions_go_by_the_stored_bytes(client, condition, expected):
     assert client.query(f"SELECT id FROM bounded WHERE {condition} ORDER BY 1").rows == [(it,) for it in expected]
+
+
+@pytest.mark.parametrize(
+    ("condition", "expected"), [("ILIKE 's%'", 1), ("LIKE '%!%' ESCAPE '!'", 2), ("LIKE 'K%\\'", 3)]
+)
+def test_a_pattern_never_sees_the_escaped_form(client, condition, expected):
+    assert client.query(f"SELECT id FROM latin WHERE town {condition}").rows == [(expected,)]
+
+
+def test_a_message_shows_a_text_as_a_result_does(client):
+    with pytest.raises(QueryFailed, match=f"no key '{CAFE}';"):
+        client.query("SELECT MAP(ARRAY['tea'], ARRAY[1])[town] FROM twins")
 
 
 def test_texts_are_ordered_by_the_stored_bytes(client):

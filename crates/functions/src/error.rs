@@ -34,6 +34,7 @@ pub fn division_by_zero() -> DataFusionError {
 /// A value as a message shows it. Messages are logged and kept in the ledger, so they never hold all of a long one.
 pub fn quoted(value: &str) -> String {
     const MAX_CHARS: usize = 100;
+    let value = crate::escaped_text::replaced(value);
     match value.char_indices().nth(MAX_CHARS) {
         Some((end, _)) => format!("'{}...'", &value[..end]),
         None => format!("'{value}'"),

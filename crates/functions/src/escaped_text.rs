@@ -166,7 +166,8 @@ fn map_texts(values: &ArrayRef, map: fn(&str) -> Cow<'_, str>) -> Result<ArrayRe
     Ok(make_array(data.into_builder().child_data(children).build()?))
 }
 
-/// Whether an escaped text begins with `prefix`, in any capitals, only if its stored bytes do. DataFusion may then test that.
+/// Whether an escaped text begins with `prefix` only if its stored bytes do. DataFusion may then test that.
+/// That does not hold if case is ignored: the form of `\xC6` begins with `ſ`, which is an `s`.
 pub(crate) fn is_safe_prefix(prefix: &str) -> bool {
     prefix.bytes().all(|byte| byte < 0x7F)
 }

@@ -1,7 +1,7 @@
 //! `LIKE`. SQL's has no escape character unless it names one, while Arrow's always has the backslash.
 //!
 //! Arrow's cannot be stopped, and a batch may repeat one huge text in every row. So it gets a whole batch only for a pattern
-//! that is a prefix, and a few rows at a time for one that takes a fixed time for each byte.
+//! that is a prefix or a suffix, and a few rows at a time for one that takes a fixed time for each byte.
 //! Those that only look for parts of a text go to [`Parts`], which is quicker.
 
 use std::borrow::Cow;
@@ -54,7 +54,7 @@ pub fn like(
     let by_arrow =
         |pattern| Expr::Like(Like::new(false, Box::new(value.expr.clone()), Box::new(pattern), None, ignore_case));
     let literal = pattern.expr.as_literal().map(|pattern| pattern.try_as_str().flatten());
-    if literal.is_some_and(|pattern| pattern.is_none_or(|it| is_plain(it) && is_prefix(it))) {
+    if literal.is_some_and(|pattern| pattern.is_none_or(|it| !ignore_case && is_plain(it) && is_prefix(it))) {
         return Ok(boolean(by_arrow(pattern.expr)));
     }
     // Files are pruned by a column's prefix.
@@ -67,8 +67,18 @@ pub fn like(
 
 /// Whether the pattern has no wildcard but at its end. Arrow would match any other against the escaped form of a text.
 fn is_prefix(pattern: &str) -> bool {
-    let wildcards = pattern.replace(r"\\", "").replace(r"\%", "").replace(r"\_", "");
-    is_safe_prefix(pattern) && !wildcards.trim_end_matches('%').contains(['%', '_'])
+    is_safe_prefix(pattern) && !without_escapes(pattern).trim_end_matches('%').contains(['%', '_'])
+}
+
+/// Whether a match looks only at the start or only at the end of a text, however long that is.
+fn is_anchored(pattern: &str) -> bool {
+    let pattern = without_escapes(pattern);
+    !pattern.strip_prefix('%').or(pattern.strip_suffix('%')).unwrap_or(&pattern).contains(['%', '_'])
+}
+
+/// The pattern with a letter for each escaped character, so that any `%` or `_` in it is a wildcard.
+fn without_escapes(pattern: &str) -> String {
+    pattern.replace(r"\\", "x").replace(r"\%", "x").replace(r"\_", "x")
 }
 
 /// Whether the expression is a `LIKE` or an `ILIKE` that one of our kernels matches.
@@ -86,13 +96,16 @@ fn match_case(call: &Invocation) -> Result<ArrayRef> {
 }
 
 fn match_any(call: &Invocation, ignore_case: bool) -> Result<ArrayRef> {
-    if !call.constant::<&str>(1)?.is_some_and(is_plain) {
+    let Some(plain) = call.constant::<&str>(1)?.filter(|pattern| is_plain(pattern)) else {
         let alike = if ignore_case { fold_alike } else { |a, b| a == b };
         return call.map2(|text, pattern| Ok(matches(text, pattern, alike)));
-    }
+    };
     let (texts, pattern) = (call.array(0)?, Scalar::new(call.raw(1)));
-    let longest = texts.as_string_view().lengths().max().unwrap_or(0) as usize;
-    let step = (UNCHECKED_BYTES / longest.max(1)).max(1);
+    let bytes_per_row = match !ignore_case && is_anchored(plain) {
+        true => plain.len(),
+        false => texts.as_string_view().lengths().max().unwrap_or(0) as usize,
+    };
+    let step = (UNCHECKED_BYTES / bytes_per_row.max(1)).max(1);
     let mut found = BooleanBuilder::with_capacity(texts.len());
     for start in (0..texts.len()).step_by(step) {
         holdfast_interrupt::check();
