@@ -13,4 +13,7 @@ Kind: wrong. State: fixed.
 Not followed are changes of design: the types of decimal arithmetic (477), `char` beside `varchar` (482), and the new JSON values and interval types (484).
 Nor is the rescaling of doubles near the ends of their range, in the distances of vectors and in `width_bucket`, which no release has yet.
 
+**Cost.** At first a decimal of more than 53 bits became a double by way of its text, which took 376 ms of CPU for 3 million where `e79e07d1` took 67. It is now one division of 128 bits.
+`json_parse` of long fractions took 31% more, with four allocations for each, which are gone. Neither change was timed in a release build.
+
 **Test.** `tests/sql/mended.sql`

@@ -49,11 +49,23 @@ pub fn rescale(digits: i128, from_scale: u8, to_scale: u8) -> Option<i128> {
 pub fn decimal_to_double(digits: i128, scale: u8) -> f64 {
     /// The greatest exponent whose power of ten a double holds.
     const EXACT_SCALE: u8 = 22;
+    /// The greatest exponent whose power of five leaves two bits more than a double has, in a quotient of 128 bits.
+    const DIVISIBLE_SCALE: u8 = 31;
     match i64::try_from(digits) {
         // Only one step rounds: the conversion of a whole number, or the division of two that are exact.
         Ok(digits) if scale == 0 => digits as f64,
         Ok(digits) if digits.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS && scale <= EXACT_SCALE => {
             digits as f64 / ten_to(scale) as f64
+        }
+        _ if digits != 0 && scale <= DIVISIBLE_SCALE => {
+            // A power of ten is one of five times one of two, which only changes the exponent.
+            let (shift, divisor) = (digits.unsigned_abs().leading_zeros(), ten_to(scale).unsigned_abs() >> scale);
+            let dividend = digits.unsigned_abs() << shift;
+            let quotient = dividend / divisor;
+            // With its last bit set, a quotient that was cut is not taken for an exact half.
+            let magnitude = (quotient | u128::from(quotient * divisor != dividend)) as f64;
+            let power_of_two = f64::from_bits(u64::from(1023 - shift - u32::from(scale)) << 52);
+            (magnitude * power_of_two).copysign(digits.signum() as i8 as f64)
         }
         _ => decimal_text(digits, scale).parse().unwrap_or(f64::NAN),
     }
@@ -107,10 +119,12 @@ fn a_decimal_becomes_the_float_that_its_text_does() {
     use rand::prelude::*;
     let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
     // The first lies just above the middle of two reals, and its double exactly there.
-    let edges = [(16_777_217_000_000_001, 9), (1, 38), (0, 5), (i64::MIN.into(), 0)];
+    let edges = [(16_777_217_000_000_001, 9), (1, 38), (0, 5), (0, 25), (i64::MIN.into(), 0)];
+    // These lie at and beside the middle of two doubles.
+    let halves = (0..23).flat_map(|scale| [-1, 0, 1].map(|off| (((1 << 53) + 1) * ten_to(scale) + off, scale)));
     let drawn =
         (0..50_000).map(|_| (random.random::<i128>() >> random.random_range(2..128), random.random_range(0..39)));
-    for (digits, scale) in drawn.chain(edges) {
+    for (digits, scale) in drawn.chain(edges).chain(halves) {
         let text = decimal_text(digits, scale);
         assert_eq!(Ok(decimal_to_double(digits, scale)), text.parse(), "{text}");
         assert_eq!(Ok(decimal_to_real(digits, scale)), text.parse(), "{text}");

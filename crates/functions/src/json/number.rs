@@ -5,7 +5,6 @@ use std::cmp::Ordering;
 use arrow::datatypes::i256;
 
 use super::writer;
-use crate::cast::floats::shortest_text;
 use crate::cast::numbers::decimal_to_double;
 
 #[derive(Clone, Copy, Debug)]
@@ -37,11 +36,13 @@ const MAX_DIGITS: u8 = 38;
 
 /// Whether `double`, the nearest to the number in `text`, would be written with other digits than that has.
 pub fn loses_digits(text: &str, double: f64) -> bool {
-    let digits = |text: &str| {
-        let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
-        mantissa.replace(['-', '.'], "").trim_matches('0').to_owned()
-    };
-    text.len() > f64::DIGITS as usize && double.is_finite() && digits(text) != digits(&shortest_text(double))
+    fn digits(text: &str) -> impl Iterator<Item = u8> {
+        let mantissa = &text[..text.bytes().position(|byte| matches!(byte, b'e' | b'E')).unwrap_or(text.len())];
+        mantissa.trim_matches(['-', '.', '0']).bytes().filter(|byte| *byte != b'.')
+    }
+    text.len() > f64::DIGITS as usize
+        && double.is_finite()
+        && digits(text).ne(digits(ryu::Buffer::new().format_finite(double)))
 }
 
 impl Number {
