@@ -39,13 +39,24 @@ The second is the worst case: the query does nothing else, and each order is che
 | option | |
 |---|---|
 | Compute the item after the `LIMIT` | Built, and undone in `89e35e97`. The sort carried the item's inputs, and wide ones ran a worker out of memory. It also put the work into one task. |
-| Do so only if the inputs are narrow | Not built. Whether a query fails would depend on an estimate. |
+| Do so only if the inputs are narrow | Not by itself. Whether a query fails would depend on an estimate. |
 | A second column that holds the failure, as in a scalar subquery | Not built. It computes the item twice for every row. |
 | **Compute it once, as a row of its value and its failure** | Chosen (`optimize/risky_items.rs`). |
 
 The row keeps the column's name, so sorts, windows and filters pass it on unchanged. The first operator that reads it raises the failure, and an
 item above that reads it can be put off in turn. So one rule covers `LIMIT`, `OFFSET`, `QUALIFY`, `DISTINCT ON` and `FILTER`. It runs after the
 others, which cannot look into a closure. It costs 16 bytes a row for each such item.
+
+**That was too much where a sort or a window holds the rows.** So an item whose inputs have a fixed width, and take no more than its outcome, carries
+a row of those instead. The same queries fail either way. An aggregate's `FILTER` keeps the outcome, which several calls can share.
+These are milliseconds of CPU in three alternating runs of release builds, on 3 million rows and a loaded machine:
+
+| | `e79e07d1` | outcomes | a row of inputs, written in SQL |
+|---|---|---|---|
+| `revenue - cost` and `price * qty` beneath `QUALIFY row_number() ... = 1` | 858 to 1,054 | 1,341 to 1,533 | 971 to 998 |
+| One item beneath `DISTINCT ON` | 642 to 662 | 962 to 1,000 | not timed |
+| Four items beneath `OFFSET 1000000` | 994 to 1,077 | 1,772 to 2,492 | not timed |
+| Three items beneath `LIMIT 10` | 49 to 123 | 49 to 126 | not timed |
 
 ## Keys within an `OR`
 A large join on `a = b OR (guard AND risky = c)` becomes a hash join for each alternative, and a key is computed without its guard.

@@ -366,6 +366,9 @@ SELECT 100 / k, 100 / k + 1, 100 / k IS NULL FROM (VALUES 0, 5, NULL) t(k) ORDER
 SELECT CAST(s AS timestamp(0) with time zone), ARRAY[1 / k], ROW(CAST(s AS timestamp(0)), k)
 FROM (VALUES (0, 'n/a'), (1, '2024-01-01 10:00 Asia/Tokyo')) t(k, s) ORDER BY k DESC LIMIT 1;
 --> extension timestamp(0) with time zone, array(integer), row(timestamp(0), integer) | [["2024-01-01 10:00:00 Asia/Tokyo", [1], ["2024-01-01 10:00:00", 1]]]
+SELECT if(1 / k > 0, TIMESTAMP '2024-01-01 10:00 Asia/Tokyo', CAST(s AS timestamp(0) with time zone))
+FROM (VALUES (0, '2024-01-01 UTC'), (1, '2024-01-01 UTC')) t(k, s) ORDER BY k DESC LIMIT 1;
+--> extension timestamp(0) with time zone | [["2024-01-01 10:00:00 Asia/Tokyo"]]
 SELECT CAST(s AS integer) FROM (VALUES (0, 'dropped'), (1, 'kept')) t(k, s) ORDER BY k DESC LIMIT 1;
 --> fails INVALID_VALUE: kept
 SELECT r + 1 FROM (SELECT k, 10 / (k * (k - 3)) r FROM (VALUES 0, 1, 2, 3) t(k) ORDER BY k DESC LIMIT 3) ORDER BY k LIMIT 2;

@@ -56,13 +56,17 @@ pub fn value_of(outcome: Typed) -> Expr {
     VALUE_OF.call(vec![outcome], returns, &Context::default()).expr
 }
 
-/// A kernel knows its type. The layout alone does not tell a time that carries its zone from a row.
+/// A kernel knows its type. For any other value, this is a type with its layout.
 fn type_of(value: &Expr, data_type: &DataType) -> Option<Type> {
     match value {
         Expr::ScalarFunction(call) if let Some(kernel) = BoundKernel::of(&call.func) => {
             Some(kernel.binding().returns.clone())
         }
-        _ => Type::from_arrow(data_type),
+        _ => {
+            let zoned = [0, 3, 6, 9].map(|precision| Type::TimestampTz { precision, zone: None });
+            let mut zoned = zoned.into_iter().chain([Type::TimeTz(9)]);
+            zoned.find(|ty| ty.to_arrow() == *data_type).or_else(|| Type::from_arrow(data_type))
+        }
     }
 }
 

@@ -27,7 +27,7 @@ pub use compare::compare;
 pub use keys::key;
 pub use maps::checked_map;
 pub use order::keys_for_max;
-pub use rows::{as_field, field, fields_of, row_array};
+pub use rows::{as_field, field, fields_of, row, row_array};
 
 use crate::Registry;
 

@@ -15,9 +15,10 @@ use crate::failure::rules::{never, rarely};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
 const FIELD: Kernel = Kernel::new("$field", read_field).fails(never);
+const ROW: Kernel = Kernel::new("$row_of", make_row).fails(never).called_on_null();
 
 pub fn register(registry: &mut Registry) {
-    registry.kernels(&[FIELD]);
+    registry.kernels(&[FIELD, ROW]);
     registry
         .scalar("$row", "")
         .fails(rarely)
@@ -34,6 +35,12 @@ pub fn register(registry: &mut Registry) {
             Ok(field(row, index)?.expr)
         })
         .returns(|args, _| Ok(args[0].ty.children()[field_index(args)?].clone()));
+}
+
+/// A row of these values, for a plan that is already bound.
+pub fn row(fields: Vec<Typed>) -> Typed {
+    let ty = Type::anonymous_row(fields.iter().map(|field| field.ty.clone()));
+    ROW.call(fields, ty, &Context::default())
 }
 
 /// The field at an index, counted from 0.
