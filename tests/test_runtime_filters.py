@@ -60,3 +60,19 @@ def test_no_filter_is_made_of_a_whole_table_that_has_every_key(new_cluster, tmp_
     # These lines have more bytes than the orders, but so few rows that their hash table is the smaller.
     joined = plan("SELECT max(s) FROM orders JOIN lines USING (k) WHERE sign(i % 50) <> 1")
     assert "Stage 0 (scan orders)" in joined and "[build] Read: stage 1\n" in joined, joined
+
+
+def test_the_nulls_of_a_computed_key_are_dropped_before_the_shuffle(new_cluster, tables, write_table):
+    write_table("lines", "SELECT i FROM range(200000) t(i)", 20480)
+    write_table("orders", "SELECT i AS k FROM range(20000) t(i) ORDER BY hash(i)", 20480)
+    settings = {"single_task_bytes": 0, "broadcast_bytes": 0}
+    client = new_cluster(tables, coordinator=settings).start(workers=1).client()
+    sql = "SELECT count(*), sum(i) FROM orders {} lines ON k = CASE WHEN i % 100 = 0 THEN i END"
+
+    shuffled = {}
+    for join in ("JOIN", "RIGHT JOIN"):
+        result = client.query(sql.format(join))
+        Oracle(tables).check(sql.format(join), result)
+        client.wait_ended(result.id)
+        shuffled[join] = next(it["rows"] for it in client.profile(result.id).stages if "scan lines" in it["label"])
+    assert shuffled == {"JOIN": 2000, "RIGHT JOIN": 200_000}

@@ -85,8 +85,10 @@ impl Walk<'_> {
                 continue;
             }
             for column in join.keys_of(side) {
-                let nulls = self.columns[input][column].reach.nulls;
-                if nulls >= MIN_NULLS && Optimization::NullKeyFilter.is_enabled() {
+                let Reach { nulls, is_computed, .. } = self.columns[input][column].reach;
+                let is_nullable =
+                    || self.graph.nodes[input].schema.decode().is_ok_and(|it| it.field(column).is_nullable());
+                if (nulls >= MIN_NULLS || (is_computed && is_nullable())) && Optimization::NullKeyFilter.is_enabled() {
                     self.pushed[input].push(Pushed::new(column, Test::NotNull(f64::from(1.0 - nulls))));
                 }
             }

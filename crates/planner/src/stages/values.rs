@@ -19,6 +19,8 @@ pub(super) struct Reach {
     pub rows: u64,
     pub distinct: u64,
     pub nulls: f32,
+    /// Whether an expression makes some of the values, so that no statistics say how many are NULL.
+    pub is_computed: bool,
     /// The least and the greatest value in their tables, for numbers and times.
     pub ends: Option<(f64, f64)>,
 }
@@ -30,7 +32,8 @@ impl Values {
         for (index, node) in graph.nodes.iter().enumerate() {
             let of_column = |column: usize| {
                 let origins = node.origins[column].iter().map(|origin| all[node.inputs[origin.input]][origin.column]);
-                let reach = origins.clone().map(|origin| origin.reach).reduce(Reach::and).unwrap_or_default();
+                let made_here = Reach { is_computed: node.is_projection, ..Reach::default() };
+                let reach = origins.clone().map(|origin| origin.reach).reduce(Reach::and).unwrap_or(made_here);
                 let most = |of: fn(Self) -> Option<u64>| match &node.kind {
                     Kind::Union => origins.clone().map(of).reduce(|a, b| Some(a?.saturating_add(b?))).flatten(),
                     _ => origins.clone().filter_map(of).min(),
@@ -39,7 +42,7 @@ impl Values {
                     Kind::Scan(scan) => {
                         let ScanColumn { distinct, nulls, .. } = scan.columns[column];
                         let ends = scan.spec.estimates[scan.spec.output[column]].ends;
-                        let reach = Reach { rows: scan.rows, distinct, nulls, ends };
+                        let reach = Reach { rows: scan.rows, distinct, nulls, is_computed: false, ends };
                         (Some(distinct), (distinct < scan.rows).then_some(distinct), reach)
                     }
                     _ => (most(|it| it.most), most(|it| it.most_if_all_pass), reach),
@@ -59,6 +62,7 @@ impl Reach {
             rows: self.rows.saturating_add(other.rows),
             distinct: self.distinct.max(other.distinct),
             nulls: self.nulls.max(other.nulls),
+            is_computed: self.is_computed || other.is_computed,
             ends: self.ends.zip(other.ends).map(|(a, b)| (a.0.min(b.0), a.1.max(b.1))),
         }
     }
