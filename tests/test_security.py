@@ -70,7 +70,8 @@ def test_not_even_an_admin_can_pose_as_a_node(cluster, security):
     version = cluster.engine_version(**security.client_options())
     link = {"Connection": "upgrade", "Upgrade": f"holdfast/{version}", "Holdfast-Node": "w-1"}
     calls = [(coordinator, f"POST /internal/{version}/{call}") for call in ("submit", "view", "profile", "wait")]
-    for url, request in [*calls, (coordinator, "GET /internal/link"), (worker, "POST /internal/outputs")]:
+    calls += [(worker, f"POST /internal/{call}") for call in ("outputs", "relay")]
+    for url, request in [*calls, (coordinator, "GET /internal/link")]:
         for shown in ("", "guess", security.tokens["root"]):
             assert status(cluster, security, url, request, "root", **link, **{"Holdfast-Cluster-Secret": shown}) == 401
         secret = {"Holdfast-Cluster-Secret": security.env["HOLDFAST_CLUSTER_SECRET"]}

@@ -217,6 +217,7 @@ impl Runner {
             waits_for_store: false,
             time_left_ms: u64::MAX,
             cache_peers: Vec::new(),
+            relays: Vec::new(),
             unlogged_usage: Vec::new(),
         };
         (launch, inputs)

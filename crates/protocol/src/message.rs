@@ -303,6 +303,9 @@ pub struct Launch {
     pub task: Task,
     /// For each of the task's reads, the stage and the history of it that the attempt must read.
     pub inputs: Vec<(StageId, Generation)>,
+    /// For each of the first few reads: if it is of a broadcast that spreads through a tree of workers, the relays to read it
+    /// through, nearest first. A root of the tree has none.
+    pub relays: Vec<Option<Vec<Holder>>>,
     pub repeatability: Repeatability,
     pub sink: Sink,
     pub saving: Saving,

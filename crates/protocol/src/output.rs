@@ -124,6 +124,12 @@ impl TaskMetrics {
         }
     }
 
+    /// How long it has waited for outputs that were on their way.
+    pub fn peer_wait_us(self) -> u64 {
+        let others = [self.cpu_us, self.core_wait_us, self.store_wait_us, self.blocked_us, self.paused_us];
+        others.into_iter().fold(self.run_us, u64::saturating_sub)
+    }
+
     pub fn work_us(self) -> u64 {
         work_us(self.cpu_us, self.store_bytes)
     }

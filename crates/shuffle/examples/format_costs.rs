@@ -121,6 +121,7 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
         transport: Box::new(Alone),
         silent: holdfast_retry::SilentPeers::new(Fetcher::AVOID_SILENT_FOR),
         reply_times: Default::default(),
+        relays: Default::default(),
         store: Arc::new(object_store::memory::InMemory::new()),
         io: tokio::runtime::Handle::current(),
         receiving: Throttle::default(),
@@ -134,6 +135,7 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
         stage,
         read,
         locations: locations.subscribe(),
+        relays: None,
         observer: Arc::new(Alone),
         is_urgent: false,
     };
@@ -147,6 +149,10 @@ struct Alone;
 impl Transport for Alone {
     async fn request(&self, _: &str, _: Bytes) -> io::Result<Reply> {
         Err(io::ErrorKind::NotConnected.into())
+    }
+
+    async fn relay(&self, url: &str, body: Bytes) -> io::Result<Reply> {
+        self.request(url, body).await
     }
 }
 

@@ -23,8 +23,12 @@ pub async fn serve(outputs: &Outputs, request: &[u8]) -> Result<Vec<Bytes>, Deco
     let mut request: Request = codec::decode(request)?;
     let most_bytes = request.limits.most_bytes.clamp(1, MAX_PIECE_BYTES);
     request.limits = Limits { enough_bytes: request.limits.enough_bytes.clamp(1, most_bytes), most_bytes };
+    Ok(encode_reply(outputs.answer(&request).await))
+}
+
+pub(crate) fn encode_reply(answers: Vec<Answer>) -> Vec<Bytes> {
     let (mut table, mut chunks) = (Table::new(), Vec::new());
-    for answer in outputs.answer(&request).await {
+    for answer in answers {
         table.push(match answer {
             Answer::Lost => None,
             Answer::Piece(piece) => {
@@ -37,7 +41,7 @@ pub async fn serve(outputs: &Outputs, request: &[u8]) -> Result<Vec<Bytes>, Deco
     let table = codec::encode(&table);
     chunks.splice(..0, [Bytes::copy_from_slice(&(table.len() as u32).to_le_bytes()), table]);
     let runs = chunks.chunk_by(|a, b| a.len().max(b.len()) < SMALL_CHUNK_BYTES);
-    Ok(runs.map(|run| if let [alone] = run { alone.clone() } else { run.concat().into() }).collect())
+    runs.map(|run| if let [alone] = run { alone.clone() } else { run.concat().into() }).collect()
 }
 
 pub(crate) fn decode_reply(mut reply: Bytes) -> Result<Vec<Answer>, Corrupt> {

@@ -107,7 +107,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let adopted = pairing.adopted.clone();
     let discovery = Discovery::new(info.clone(), listener.client(), pairing, &settings.join, link_sender, coordinators);
     let router = notice_routes
-        .merge(peers::routes(runner.outputs.clone(), sending.clone()))
+        .merge(peers::routes(runner.fetcher.clone(), sending.clone(), &metrics))
         .merge(peers::cache::routes(runner.scans.clone(), sending))
         .merge(partials.clone().routes())
         .merge(warm_up::routes(runner.scans.clone()))

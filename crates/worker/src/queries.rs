@@ -152,12 +152,13 @@ impl Queries {
         }
         let reads: Vec<Wait> = launch.inputs.iter().copied().zip(launch.task.reads.iter().cloned()).collect();
         let fetched = Arc::new(Fetched::default());
-        let input = |wait: &Wait| Input {
+        let input = |(port, wait): (usize, &Wait)| Input {
             fetcher: runner.fetcher.clone(),
             query: id.clone(),
             stage: wait.0.0,
             read: wait.1.clone(),
             locations: query.locations.entry(wait.0).or_default().subscribe(),
+            relays: launch.relays.get(port).and_then(|relays| relays.as_deref().map(Arc::from)),
             observer: Arc::new(Watcher {
                 reporter: reporter.clone(),
                 wait: wait.clone(),
@@ -166,7 +167,7 @@ impl Queries {
             }),
             is_urgent: launch.standing.lane != Lane::Long,
         };
-        let (inputs, pool) = (reads.iter().map(input).collect(), runner.memory.pool(launch.spill_level));
+        let (inputs, pool) = (reads.iter().enumerate().map(input).collect(), runner.memory.pool(launch.spill_level));
         let allowance = Arc::new(Allowance::new(launch.allowed_result_bytes));
         let ticket = Ticket::new(Priority::of_attempt(&launch.context, launch.standing, attempt), launch.standing);
         let job = Job {
@@ -341,6 +342,7 @@ impl Queries {
     }
 
     pub fn release_idle_builds(&mut self) {
+        self.runner.outputs.release_idle_copies();
         let now = Instant::now();
         for query in self.queries.values_mut() {
             if !query.running.is_empty() {

@@ -29,6 +29,7 @@ pub fn launch(id: AttemptId) -> Launch {
         waits_for_store: false,
         time_left_ms: 1000,
         cache_peers: Vec::new(),
+        relays: Vec::new(),
         unlogged_usage: Vec::new(),
     }
 }

@@ -1,6 +1,7 @@
 //! The outputs that this worker holds: in memory while they fit its budget, and otherwise in its data folder.
 
 mod blocks;
+mod copies;
 mod output;
 mod segments;
 
@@ -15,6 +16,7 @@ use holdfast_protocol::{AttemptId, QueryId, StageId};
 pub use output::HeldOutput;
 use parking_lot::Mutex;
 
+use self::copies::Copies;
 use self::output::Located;
 use self::segments::Segments;
 use crate::piece::{Answer, Limits, Request, Want};
@@ -25,6 +27,7 @@ pub struct Outputs {
     files: AtomicU64,
     was_read: AtomicBool,
     held: Mutex<HashMap<QueryId, BTreeMap<AttemptId, Arc<HeldOutput>>>>,
+    pub(crate) copies: Copies,
     /// The first to leave memory, oldest first.
     cool: Mutex<VecDeque<Weak<HeldOutput>>>,
 }
@@ -51,6 +54,7 @@ impl Outputs {
         let usage = Arc::new(Usage { limit_bytes: memory_limit_bytes, ..Usage::default() });
         Arc::new(Self {
             folder,
+            copies: Copies::new(usage.clone()),
             usage,
             files: AtomicU64::new(0),
             was_read: AtomicBool::new(false),
@@ -73,8 +77,14 @@ impl Outputs {
     }
 
     pub fn remove_query(&self, query: &QueryId) -> Vec<Arc<HeldOutput>> {
+        self.copies.remove(query);
         let removed = self.held.lock().remove(query);
         removed.into_iter().flat_map(BTreeMap::into_values).collect()
+    }
+
+    /// Drops the copies of broadcasts that nobody has lately asked for.
+    pub fn release_idle_copies(&self) {
+        self.copies.release_idle();
     }
 
     /// Marks the outputs of a stage as unlikely to be read again.
@@ -170,8 +180,11 @@ impl Outputs {
         !self.usage.has_room(self.usage.limit_bytes / 4) && self.cool.lock().is_empty()
     }
 
-    /// Moves cool outputs to the disk until `bytes` more fit in memory, or none is left. Blocks on the disk.
+    /// Drops copies and moves cool outputs to the disk until `bytes` more fit in memory, or none is left. Blocks on the disk.
     fn make_room(&self, bytes: u64) {
+        if !self.usage.has_room(bytes) {
+            self.copies.clear();
+        }
         while !self.usage.has_room(bytes) {
             let Some(coolest) = self.cool.lock().pop_front() else { return };
             if let Some(Err(error)) = coolest.upgrade().map(|output| output.spill()) {

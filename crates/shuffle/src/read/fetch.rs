@@ -19,17 +19,20 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio::time::timeout;
 
-use super::ReplyTimes;
+use super::{RelayRecord, ReplyTimes};
 use crate::format::index::{self, ENTRY_BYTES};
 use crate::format::{Name, block};
 use crate::piece::{Answer, Limits, Piece, Request};
 use crate::wire::{self, MAX_PIECE_BYTES};
 use crate::{Outputs, Throttle, saved};
 
-/// Carries a request to the peer at `url`, which answers it with [`serve`](crate::serve).
+/// Carries a request to the peer at `url`.
 #[async_trait]
 pub trait Transport: Send + Sync {
+    /// The peer answers with [`serve`](crate::serve).
     async fn request(&self, url: &str, body: Bytes) -> io::Result<Reply>;
+    /// The peer answers with [`Fetcher::serve_as_relay`].
+    async fn relay(&self, url: &str, body: Bytes) -> io::Result<Reply>;
 }
 
 pub struct Reply {
@@ -44,6 +47,7 @@ pub struct Fetcher {
     pub transport: Box<dyn Transport>,
     pub silent: SilentPeers<NodeId>,
     pub reply_times: ReplyTimes,
+    pub relays: RelayRecord,
     pub store: Arc<dyn ObjectStore>,
     /// Runs the requests, so that they go on while the task computes.
     pub io: Handle,
@@ -176,7 +180,7 @@ impl Fetcher {
     }
 
     /// Gathers a body in one buffer.
-    async fn receive(&self, Reply { length, mut body }: Reply, patience: Duration) -> io::Result<Bytes> {
+    pub(super) async fn receive(&self, Reply { length, mut body }: Reply, patience: Duration) -> io::Result<Bytes> {
         let mut whole = Vec::new();
         while let Some(chunk) = timeout(patience, body.next()).await?.transpose()? {
             self.receiving.pass(chunk.len()).await;

@@ -2,6 +2,7 @@
 
 mod fetch;
 mod pace;
+mod relay;
 mod reply_times;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use holdfast_protocol::{Holder, Miss, QueryId, Read, StageId};
 use holdfast_scheduler::Time;
 pub use holdfast_scheduler::reader::Locations;
 use holdfast_scheduler::reader::{Fetch, Progress, Vanished};
+pub use relay::RelayRecord;
 pub use reply_times::ReplyTimes;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -26,6 +28,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::fetch::NoAnswer;
 use self::pace::Pace;
+use self::relay::Relayed;
 use crate::ShuffleError;
 use crate::format::block::Block;
 use crate::format::{BLOCK_ROWS, Layout, Name};
@@ -54,6 +57,8 @@ pub struct Input {
     pub read: Read,
     /// Of the one history of `stage` that the attempt was named.
     pub locations: watch::Receiver<Locations>,
+    /// Present for a broadcast that spreads through a tree of workers: those to read it through, nearest first.
+    pub relays: Option<Arc<[Holder]>>,
     pub observer: Arc<dyn Observer>,
     /// Of a short query. It turns to the store soon if a holder is silent, since a needless save costs it little.
     pub is_urgent: bool,
@@ -84,10 +89,12 @@ impl Input {
 }
 
 type Outcome = Result<Vec<Answer>, NoAnswer>;
+/// With the relay that the answers came through, if any.
+type Landed = (Outcome, Option<Holder>);
 
 struct Flight {
     fetch: Fetch,
-    outcome: AbortOnDropHandle<Outcome>,
+    outcome: AbortOnDropHandle<Landed>,
 }
 
 struct Reader {
@@ -217,18 +224,28 @@ impl Reader {
         let (again, bundled, is_urgent) = (fetch.again, fetch.bundled, self.input.is_urgent);
         let (observer, silence) = (self.input.observer.clone(), fetch.silence());
         let on_silence = move || observer.missing(vec![silence]);
+        // What has failed before is settled with the holder alone.
+        let relays = self.input.relays.clone().filter(|_| !again);
         let outcome = self.input.fetcher.io.spawn(async move {
-            match holder {
+            let outcome = match holder {
+                Some(holder) if let Some(relays) = relays.filter(|_| holder.id != fetcher.me) => {
+                    let relayed = Relayed::new(request, &relays, holder);
+                    return match fetcher.ask_through_relays(&relayed, timeout, is_urgent, on_silence).await {
+                        Ok((answers, from)) => (Ok(answers), Some(from)),
+                        Err(NoAnswer) => (Err(NoAnswer), None),
+                    };
+                }
                 // The store and the owner come first. A later round asks the holder, and finds out if it is back.
                 Some(holder) if !again && fetcher.silent.contains(&holder.id, Instant::now()) => Err(NoAnswer),
                 Some(holder) => fetcher.ask_holder(&holder, &request, timeout, is_urgent && !again, on_silence).await,
-                None => Ok(vec![fetcher.ask_store(&request, bundled, timeout, again).await?]),
-            }
+                None => fetcher.ask_store(&request, bundled, timeout, again).await.map(|answer| vec![answer]),
+            };
+            (outcome, None)
         });
         self.flights.push(Flight { fetch, outcome: AbortOnDropHandle::new(outcome) });
     }
 
-    fn land(&mut self, fetch: Fetch, outcome: Outcome) -> Result<(), Vanished> {
+    fn land(&mut self, fetch: Fetch, (outcome, relay): Landed) -> Result<(), Vanished> {
         let holder = fetch.holder.as_ref().map(|holder| holder.id);
         let mut wants = fetch.wants.into_iter();
         match (outcome, holder) {
@@ -237,7 +254,7 @@ impl Reader {
                 pace.note_reply(answers.iter().map(Answer::bytes).sum());
                 for (answer, mut want) in answers.into_iter().zip(wants.by_ref()) {
                     if holder != Some(self.input.fetcher.me) {
-                        self.input.observer.fetched(answer.bytes(), fetch.holder.as_ref());
+                        self.input.observer.fetched(answer.bytes(), relay.as_ref().or(fetch.holder.as_ref()));
                     }
                     match (self.accept(answer, &mut want), holder) {
                         (true, _) => self.progress.advanced(want, holder.is_none(), &self.input.locations.borrow()),
@@ -303,11 +320,11 @@ impl From<Vanished> for ShuffleError {
 }
 
 /// Never ready if there are no flights.
-async fn first_landed(flights: &mut Vec<Flight>) -> (Fetch, Outcome) {
+async fn first_landed(flights: &mut Vec<Flight>) -> (Fetch, Landed) {
     std::future::poll_fn(|context| {
         for position in 0..flights.len() {
             if let Poll::Ready(outcome) = flights[position].outcome.poll_unpin(context) {
-                return Poll::Ready((flights.remove(position).fetch, outcome.unwrap_or(Err(NoAnswer))));
+                return Poll::Ready((flights.remove(position).fetch, outcome.unwrap_or((Err(NoAnswer), None))));
             }
         }
         Poll::Pending

@@ -1,6 +1,7 @@
 //! A reader against a few holders and a store, each of which can fail.
 
 mod bundles;
+mod relays;
 
 use std::collections::HashMap;
 use std::io;
@@ -60,8 +61,34 @@ impl Transport for Network {
     async fn request(&self, url: &str, body: Bytes) -> io::Result<Reply> {
         let holder: usize = url.parse().unwrap();
         self.record.lock().requests += 1;
-        let fault = self.record.lock().faults.get(&holder).copied();
-        let mut reply = serve(&self.holders[holder], &body).await.unwrap().concat();
+        self.deliver(holder, serve(&self.holders[holder], &body).await.unwrap().concat()).await
+    }
+
+    async fn relay(&self, url: &str, body: Bytes) -> io::Result<Reply> {
+        let relay: usize = url.parse().unwrap();
+        tokio::task::yield_now().await;
+        self.deliver(relay, self.fetcher(relay, &memory_store()).serve_as_relay(&body).await.unwrap().concat()).await
+    }
+}
+
+impl Network {
+    fn fetcher(&self, worker: usize, store: &StoreAccess) -> Fetcher {
+        Fetcher {
+            me: node(worker),
+            outputs: self.holders[worker].clone(),
+            transport: Box::new(self.clone()),
+            silent: holdfast_retry::SilentPeers::new(Fetcher::AVOID_SILENT_FOR),
+            reply_times: Default::default(),
+            relays: Default::default(),
+            store: store.store.clone(),
+            io: store.io.clone(),
+            receiving: Throttle::default(),
+            piece_bytes: 50_000,
+        }
+    }
+
+    async fn deliver(&self, from: usize, mut reply: Vec<u8>) -> io::Result<Reply> {
+        let fault = self.record.lock().faults.get(&from).copied();
         let length = reply.len();
         match fault {
             Some(Fault::Refuses) => return Err(io::ErrorKind::ConnectionRefused.into()),
@@ -133,8 +160,7 @@ impl Fleet {
     }
 
     fn locate(&self, task: u32, source: OutputLocation) {
-        let holders =
-            (0..3).map(|holder| Holder { id: node(holder), url: holder.to_string().into(), zone: "".into() }).collect();
+        let holders = (0..3).map(holder).collect();
         let patch = ShuffleLocations {
             store_window: 64,
             pieces: Vec::new(),
@@ -151,33 +177,24 @@ impl Fleet {
     }
 
     fn fetcher(&self) -> Fetcher {
-        Fetcher {
-            me: node(0),
-            outputs: self.network.holders[0].clone(),
-            transport: Box::new(self.network.clone()),
-            silent: holdfast_retry::SilentPeers::new(Fetcher::AVOID_SILENT_FOR),
-            reply_times: Default::default(),
-            store: self.store.store.clone(),
-            io: self.store.io.clone(),
-            receiving: Throttle::default(),
-            piece_bytes: 50_000,
-        }
+        self.network.fetcher(0, &self.store)
     }
 
-    fn open(&self, producers: Range<u32>, partitions: Range<u32>) -> impl Stream<Item = Values> + use<> {
-        let input = Input {
+    fn input(&self, producers: Range<u32>, partitions: Range<u32>) -> Input {
+        Input {
             fetcher: Arc::new(self.fetcher()),
             query: query(),
             stage: StageId(0),
             read: Read { producers, partitions },
             locations: self.locations.subscribe(),
+            relays: None,
             observer: Arc::new(self.network.clone()),
             is_urgent: false,
-        };
-        let values = |column: &ArrayRef| {
-            column.as_primitive::<Int64Type>().values().iter().map(|it| it.rotate_left(TWIST)).collect()
-        };
-        input.open(batch(0..0).schema()).map_ok(move |batch| values(batch.column(0)))
+        }
+    }
+
+    fn open(&self, producers: Range<u32>, partitions: Range<u32>) -> impl Stream<Item = Values> + use<> {
+        values_of(self.input(producers, partitions))
     }
 
     fn assert_complete(&self, mut values: Vec<i64>, producers: Range<u32>, partitions: Range<u32>) {
@@ -209,6 +226,17 @@ impl Fleet {
 }
 
 type Values = Result<Vec<i64>, ShuffleError>;
+
+fn values_of(input: Input) -> impl Stream<Item = Values> {
+    let values = |column: &ArrayRef| {
+        column.as_primitive::<Int64Type>().values().iter().map(|it| it.rotate_left(TWIST)).collect()
+    };
+    input.open(batch(0..0).schema()).map_ok(move |batch| values(batch.column(0)))
+}
+
+fn holder(number: usize) -> Holder {
+    Holder { id: node(number), url: number.to_string().into(), zone: "".into() }
+}
 
 fn node(holder: usize) -> NodeId {
     NodeId::new(Role::Worker, holder as u64)

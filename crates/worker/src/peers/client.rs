@@ -13,7 +13,7 @@ use holdfast_shuffle::{Reply, Transport};
 use parking_lot::Mutex;
 use reqwest::header::CONNECTION;
 
-use super::{LinkSpeed, PATH};
+use super::{LinkSpeed, PATH, RELAY_PATH};
 
 #[derive(Clone, Debug)]
 pub struct Http {
@@ -32,6 +32,20 @@ impl Http {
         let request = self.client.post(format!("{url}{path}"));
         let is_regular = self.regulars.lock().admit(url, Instant::now());
         if is_regular { request } else { request.header(CONNECTION, "close") }
+    }
+
+    async fn exchange(&self, url: &str, path: &str, body: Bytes) -> io::Result<Reply> {
+        let (request, started) = (self.post(url, path).body(body), Instant::now());
+        let response = request.send().await.and_then(reqwest::Response::error_for_status).map_err(io::Error::other)?;
+        let length = response.content_length().ok_or(io::ErrorKind::InvalidData)?;
+        let (speed, mut received) = (self.speed.clone(), 0);
+        let body = response.bytes_stream().inspect_ok(move |chunk| {
+            received += chunk.len() as u64;
+            if received == length {
+                speed.note(length, started, Instant::now());
+            }
+        });
+        Ok(Reply { length, body: body.map_err(io::Error::other).boxed() })
     }
 }
 
@@ -69,17 +83,11 @@ impl Regulars {
 #[async_trait]
 impl Transport for Http {
     async fn request(&self, url: &str, body: Bytes) -> io::Result<Reply> {
-        let (request, started) = (self.post(url, PATH).body(body), Instant::now());
-        let response = request.send().await.and_then(reqwest::Response::error_for_status).map_err(io::Error::other)?;
-        let length = response.content_length().ok_or(io::ErrorKind::InvalidData)?;
-        let (speed, mut received) = (self.speed.clone(), 0);
-        let body = response.bytes_stream().inspect_ok(move |chunk| {
-            received += chunk.len() as u64;
-            if received == length {
-                speed.note(length, started, Instant::now());
-            }
-        });
-        Ok(Reply { length, body: body.map_err(io::Error::other).boxed() })
+        self.exchange(url, PATH, body).await
+    }
+
+    async fn relay(&self, url: &str, body: Bytes) -> io::Result<Reply> {
+        self.exchange(url, RELAY_PATH, body).await
     }
 }
 

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Body;
-use axum::extract::State;
 use axum::http::header::CONTENT_LENGTH;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
@@ -18,24 +17,32 @@ pub use client::Http;
 use futures::{StreamExt, stream};
 use holdfast_net::{ApiError, Peer};
 use holdfast_protocol::ErrorCode;
-use holdfast_shuffle::{Outputs, Throttle};
+use holdfast_protocol::codec::DecodeError;
+use holdfast_shuffle::{Fetcher, Throttle};
+use prometheus_client::metrics::counter::Counter;
 pub use speed::LinkSpeed;
 
+use crate::metrics::Metrics;
+
 const PATH: &str = "/internal/outputs";
+const RELAY_PATH: &str = "/internal/relay";
 /// Under a cap, replies take turns in steps of this size, so that each reader sees that its holder is alive.
 const CAPPED_STEP_BYTES: usize = 32 << 10;
 
-pub fn routes(outputs: Arc<Outputs>, sending: Throttle) -> Router {
-    Router::new().route(PATH, post(answer)).with_state((outputs, sending))
+pub fn routes(fetcher: Arc<Fetcher>, sending: Throttle, metrics: &Metrics) -> Router {
+    let (outputs, served, paced_by) = (fetcher.outputs.clone(), metrics.served_bytes.clone(), sending.clone());
+    let serve = async move |_: Peer, request: Bytes| {
+        respond(holdfast_shuffle::serve(&outputs, &request).await, &served, paced_by)
+    };
+    let relayed = metrics.relayed_bytes.clone();
+    let relay = async move |_: Peer, request: Bytes| respond(fetcher.serve_as_relay(&request).await, &relayed, sending);
+    Router::new().route(PATH, post(serve)).route(RELAY_PATH, post(relay))
 }
 
-async fn answer(
-    _: Peer,
-    State((outputs, sending)): State<(Arc<Outputs>, Throttle)>,
-    request: Bytes,
-) -> Result<Response, ApiError> {
-    let reply = holdfast_shuffle::serve(&outputs, &request).await;
-    Ok(paced(reply.map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?, sending))
+fn respond(reply: Result<Vec<Bytes>, DecodeError>, sent: &Counter, sending: Throttle) -> Result<Response, ApiError> {
+    let chunks = reply.map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
+    sent.inc_by(chunks.iter().map(|chunk| chunk.len() as u64).sum());
+    Ok(paced(chunks, sending))
 }
 
 fn paced(mut chunks: Vec<Bytes>, sending: Throttle) -> Response {

@@ -83,6 +83,5 @@ pub(super) fn most_readers(shared: &Shared) -> usize {
 }
 
 fn has_mostly_fetched(metrics: TaskMetrics) -> bool {
-    let TaskMetrics { run_us, cpu_us, core_wait_us, store_wait_us, blocked_us, paused_us, .. } = metrics;
-    cpu_us + core_wait_us + store_wait_us + blocked_us + paused_us < run_us / 2
+    metrics.run_us - metrics.peer_wait_us() < metrics.run_us / 2
 }

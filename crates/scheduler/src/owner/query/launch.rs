@@ -149,6 +149,7 @@ impl Query {
         self.send_locations(shared, task.stage, worker);
         self.flow.note_launch(id, allowed_result_bytes);
         let mut launch = Launch { allowed_result_bytes, ..self.describe(shared, id, piece, worker, rebuild) };
+        launch.relays = self.relays(&shared.fleet, task.stage, &launch.task, worker);
         if self.is_early(task.stage) {
             shared.counters.count(Event::EarlyLaunched);
             if Sabotage::Overlap.is_on(shared.settings.sabotage) {
@@ -219,6 +220,7 @@ impl Query {
             cache_peers: task.affinity.map(|key| shared.fleet.cache_peers(key, worker)).unwrap_or_default(),
             task,
             inputs: self.graph.inputs(stage.id()).map(|input| (input.id(), history(input))).collect(),
+            relays: Vec::new(),
             repeatability: definition.repeatability,
             sink: definition.sink,
             saving: if save_first { Saving::BeforeReport } else { Saving::Later },

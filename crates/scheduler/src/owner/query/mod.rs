@@ -13,6 +13,7 @@
 //! | `homes` | Which worker has the data of each scan's task, or is fetching it |
 //! | `breadths` | Which workers a stage of small tasks keeps to |
 //! | `speeds` | How fast each worker runs each stage |
+//! | `trees` | Through which workers each reads a broadcast |
 //! | `restores` | Who is about to serve a saved output whose holder has gone |
 //! | `congestion` | Which stages run only a few readers at a time, so that those finish before their workers go |
 //! | `refusals` | Which saved outputs the store will not give, and how long to wait for them |
@@ -85,6 +86,7 @@ mod poison;
 mod probation;
 mod recorder;
 mod refusals;
+mod relays;
 mod releases;
 mod restores;
 mod riding;
@@ -181,6 +183,7 @@ pub(super) struct Query {
     breadths: Breadths,
     /// The last stage whose tasks the convoys have been told of.
     offered: Option<StageId>,
+    trees: relays::Trees,
     restores: Restores,
     refusals: Refusals,
     congestion: Congestion,
@@ -235,6 +238,7 @@ impl Query {
             is_admitted: false,
             graph: Graph::default(),
             attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),
+            trees: relays::Trees::default(),
             restores: Restores::default(),
             refusals: Refusals::default(),
             congestion: Congestion::default(),

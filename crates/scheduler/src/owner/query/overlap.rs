@@ -74,11 +74,8 @@ fn is_broadcast(reader: &StageState, input: &StageState) -> bool {
     let definition = reader.definition();
     let mut ports = definition.inputs.iter().enumerate().filter(|(_, id)| **id == input.id());
     ports.any(|(port, _)| {
-        let reads_all = |task: &Task| {
-            let read = &task.reads[port];
-            (read.producers.len(), read.partitions.len()) == (input.tasks().len(), input.partitions() as usize)
-        };
         let next = reader.need().pending().front().map_or(0, |&index| index as usize);
-        (definition.tasks.len() > 1 || definition.scan_bytes > 0) && reads_all(&definition.tasks[next])
+        (definition.tasks.len() > 1 || definition.scan_bytes > 0)
+            && input.is_all_in(&definition.tasks[next].reads[port])
     })
 }

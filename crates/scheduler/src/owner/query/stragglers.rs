@@ -17,6 +17,8 @@ use crate::policy::STRAGGLER_SLACK;
 /// An attempt is stuck once it has taken this many times its stage's mean, and the slack besides. Skew alone seldom
 /// comes to that.
 const STUCK_FACTOR: u32 = 4;
+/// A longer wait for a broadcast may never end, as when the readers are cut off from its holder.
+const MOST_EXCUSED: Duration = Duration::from_secs(30);
 /// A worker is examined once an attempt there has had nothing from the store for this long.
 const EXAMINE_AFTER: Duration = Duration::from_secs(2);
 
@@ -28,7 +30,8 @@ impl Query {
             let age = (shared.now - attempt.started).saturating_sub(Duration::from_micros(attempt.metrics.paused_us));
             let stage = &self.graph[id.task.stage];
             let mean = stage.tally().mean_run_us().map(Duration::from_micros);
-            let is_slow = mean.is_some_and(|mean| age > mean * STUCK_FACTOR + STRAGGLER_SLACK);
+            let excused = || self.shared_wait(id, attempt);
+            let is_slow = mean.is_some_and(|mean| age > mean * STUCK_FACTOR + STRAGGLER_SLACK + excused());
             age >= STRAGGLER_SLACK
                 && !attempt.paused
                 && (is_slow || shared.fleet.is_draining(attempt.worker))
@@ -47,6 +50,16 @@ impl Query {
         for id in self.attempts.select(is_with_the_sick) {
             self.attempts.mark_straggler(id);
         }
+    }
+
+    /// How long the attempt has waited for a broadcast that most of its stage is still waiting for. That does not make it
+    /// stuck: another attempt would wait for the same peers, and add to their load.
+    fn shared_wait(&self, id: AttemptId, attempt: &Running) -> Duration {
+        let stage = &self.graph[id.task.stage];
+        let (profile, task) = (stage.tally().profile(), &stage.definition().tasks[id.task.index as usize]);
+        let is_shared = 2 * profile.tasks_finished < profile.tasks
+            && self.graph.inputs(stage.id()).zip(&task.reads).any(|(input, read)| input.is_all_in(read));
+        if is_shared { Duration::from_micros(attempt.metrics.peer_wait_us()).min(MOST_EXCUSED) } else { Duration::ZERO }
     }
 
     /// A worker's way to the tables can hang where no probe looks, and a stage may have no finished task to go by.

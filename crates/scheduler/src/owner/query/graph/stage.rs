@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    Attempt, AttemptId, Choice, Failure, Generation, Hold, NodeId, Piece, QueryError, Sink, Stage, StageId, StageSizes,
-    TaskId,
+    Attempt, AttemptId, Choice, Failure, Generation, Hold, NodeId, Piece, QueryError, Read, Sink, Stage, StageId,
+    StageSizes, TaskId,
 };
 
 use super::canvass::Canvass;
@@ -143,6 +143,11 @@ impl StageState {
 
     pub fn tasks(&self) -> &[TaskState] {
         &self.tasks
+    }
+
+    /// Whether the read takes every partition of every task.
+    pub fn is_all_in(&self, read: &Read) -> bool {
+        (read.producers.len(), read.partitions.len()) == (self.tasks.len(), self.partitions() as usize)
     }
 
     pub fn task(&self, index: u32) -> &TaskState {
