@@ -1,15 +1,29 @@
 """The files that a `DROP` or an expiry frees wait for imports that are under way, and then go whoever collects."""
 
 import contextlib
+import itertools
+import random
 import time
 
 import pytest
 
 from harness import wait_until
 from harness.system.files import matches
-from harness.workloads.lake import Lake, lake_cluster
+from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from harness.workloads.shared_files import files_below, import_files, needed_files, on_disk
-from tests.test_shared_files import EXPIRE, ORPHANS, create, create_in_warehouse, load, make_old, missing
+from tests.test_shared_files import (
+    EXPIRE,
+    ORPHANS,
+    SEEDS,
+    add_table,
+    break_a_lookup,
+    create,
+    create_in_warehouse,
+    load,
+    make_old,
+    missing,
+    own_files,
+)
 
 pytestmark = pytest.mark.xdist_group("delayed_deletion")
 WAITING_EXPIRY = "EXECUTE expire_snapshots(retention_threshold => '1ms')"
@@ -133,3 +147,69 @@ def test_the_files_of_an_insert_that_has_lost_to_a_drop_go(start):
     lake.gateway.on("^POST .*add-snapshot", drop_first)
     assert lake.run("INSERT INTO t VALUES 2") == "COMMIT_CONFLICT"
     wait_until(lambda: files_below(folder) == before, "only the dropped table's own files to wait")
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_deleters_and_late_importers_while_coordinators_die_and_lookups_fail(start, seed):
+    """Each round's statements run on a coordinator that does not collect, so its imports always come in time."""
+    lake, rng, numbers, names = start(**NO_SWEEPS), random.Random(seed), itertools.count(), []
+    cluster, catalogs = lake.cluster, lake.cluster.settings["coordinator"]["catalog"]
+    coordinator = cluster.coordinators[0]
+
+    def replace_coordinator(**settings):
+        nonlocal coordinator
+        coordinator.kill()
+        coordinator = cluster.add_coordinator(catalog=catalogs, port=int(coordinator.url.rsplit(":")[-1]), **settings)
+
+    def needed():
+        return needed_files(load(lake, name) for name in names)
+
+    def take_back(earlier) -> None:
+        names.append(new := f"t{next(numbers)}")
+        if rng.random() < 0.5:
+            lake.other.register_table((lake.schema, new), earlier.metadata_location)
+        else:
+            import_files(create(lake, new), earlier)
+
+    for _ in range(2):
+        freed, folders = set(), set()
+        for step in range(14):
+            while len(names) < 2 or (len(names) < 5 and rng.random() < 0.3):
+                add_table(lake, rng, names, f"t{next(numbers)}")
+            table = load(lake, name := rng.choice(names))
+            earlier, alter = rng.choice(table.snapshots()).snapshot_id, f"ALTER TABLE {name}"
+            if rng.random() < 0.2:
+                table.manage_snapshots().create_tag(earlier, f"tag{next(numbers)}").commit()
+            changes = [f"INSERT INTO {name} VALUES {step}", f"CREATE OR REPLACE TABLE {name} AS SELECT {step} AS n"]
+            changes += [f"{alter} EXECUTE optimize", f"{alter} EXECUTE rollback_to_snapshot({earlier})"]
+            deleters = [
+                f"DROP TABLE {name}",
+                f"{alter} {WAITING_EXPIRY}",
+                f"{alter} {WAITING_EXPIRY}",
+                f"{alter} {EXPIRE}",
+            ]
+            sql, before, own = rng.choice(rng.choice([changes, deleters])), needed(), own_files(table)
+            assert lake.run(sql) == "complete", (step, sql)
+            if sql.startswith("DROP"):
+                names.remove(name)
+            folders.add(on_disk(table.location()))
+            freed |= own - needed()
+            if sql in deleters[:-1]:
+                assert not missing(before), (step, sql)
+                if rng.random() < 0.4:
+                    take_back(table)
+            freed -= (after := needed())
+            assert not missing(after), (step, sql)
+
+        def waiting_lists():
+            return [it for folder in folders for it in matches(folder, "metadata/_*")]
+
+        break_a_lookup(lake, rng, names, "")
+        replace_coordinator(deletion_delay_seconds=1, sweep_seconds=1)
+        time.sleep(rng.uniform(0, 2))
+        replace_coordinator(deletion_delay_seconds=1, sweep_seconds=1)
+        lake.gateway.on("^GET ", lambda request: request.forward(), ALWAYS)
+        wait_until(lambda: not waiting_lists(), "the collector")
+        assert not missing(needed())
+        assert missing(freed) == freed
+        replace_coordinator(**NO_SWEEPS)

@@ -30,8 +30,10 @@ EXPIRE = "EXECUTE expire_snapshots(retention_threshold => '0s')"
 ORPHANS = "EXECUTE remove_orphan_files"
 NO_GC = "WITH (extra_properties = MAP(ARRAY['gc.enabled'], ARRAY['false']))"
 OWN_FILE = r"(metadata|data|data/[0-9a-f]{32})/[^/]+\.(avro|parquet)"
+SEEDS = range(int(os.environ.get("SHARED_FILES_SEEDS", 3)))
 ONE = pa.table({"n": pa.array([1], pa.int32())})
 # With a delay, a file would still be there when a test looks, whatever the gate had decided.
+# test_delayed_deletion.py has the search below with a delay.
 lake_cluster = functools.partial(workload.lake_cluster, deletion_delay_seconds=0)
 
 
@@ -313,61 +315,66 @@ def test_an_expiry_that_cannot_give_a_new_tag_back_says_so_and_keeps_its_files(l
     assert lake.direct("SELECT n FROM u FOR VERSION AS OF 'audit'") == [(1,)]
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("SHARED_FILES_SEEDS", 3))))
+def add_table(lake: Lake, rng: random.Random, names: list[str], new: str) -> None:
+    source = load(lake, rng.choice(names)) if names else None
+    match rng.choice(["plain", "twin", "importer", "nested", "guest"]) if source else "plain":
+        case "plain":
+            lake.direct(f"CREATE TABLE {new} AS SELECT 0 AS n")
+        case "twin":
+            lake.other.register_table((lake.schema, new), source.metadata_location)
+        case "importer":
+            import_files(create(lake, new), source)
+        case "nested":
+            create(lake, new, location=f"{source.location()}/{rng.choice(['data/', ''])}{new}").append(ONE)
+            import_files(source, load(lake, new))
+        case "guest":
+            create(lake, new, properties={"write.data.path": f"{source.location()}/data/{new}"}).append(ONE)
+    names.append(new)
+
+
+def break_a_lookup(lake: Lake, rng: random.Random, names: list[str], target: str) -> None:
+    others = [rf"/tables/{name}\b" for name in names if name != target]
+    route = rng.choice([*others, r"/namespaces(\?\S*)? ", rf"/{lake.schema}/tables(\?\S*)? "])
+    answer, times = rng.choice(
+        [
+            (Answer.of_catalog(403, "ForbiddenException"), ALWAYS),
+            (Answer.of_catalog(400, "BadRequestException"), 1),
+            (Answer.of_catalog(404, "NoSuchTableException"), 1),
+            (Answer.of_catalog(429, "TooManyRequests"), 4),
+            (Answer.of_catalog(503, "ServiceUnavailableException"), 4),
+            (Answer(200, b"<html>Sign in</html>"), 2),
+            (None, 2),
+        ]
+    )
+    lake.gateway.on(rf"^GET \S*{route}", lambda _: answer, times)
+
+
+def own_files(table) -> set[Path]:
+    """A deleter answers for the files that its table had in its own location."""
+    return {it for it in needed_files([table]) if re.fullmatch(rf"{on_disk(table.location())}/{OWN_FILE}", str(it))}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
 def test_random_deleters_over_tables_that_share_files_while_lookups_fail(lake, seed):
     rng, numbers = random.Random(seed), itertools.count()
     names: list[str] = []
-
-    def add_table() -> None:
-        new, source = f"t{next(numbers)}", load(lake, rng.choice(names)) if names else None
-        match rng.choice(["plain", "twin", "importer", "nested", "guest"]) if source else "plain":
-            case "plain":
-                lake.direct(f"CREATE TABLE {new} AS SELECT 0 AS n")
-            case "twin":
-                lake.other.register_table((lake.schema, new), source.metadata_location)
-            case "importer":
-                import_files(create(lake, new), source)
-            case "nested":
-                create(lake, new, location=f"{source.location()}/{rng.choice(['data/', ''])}{new}").append(ONE)
-                import_files(source, load(lake, new))
-            case "guest":
-                create(lake, new, properties={"write.data.path": f"{source.location()}/data/{new}"}).append(ONE)
-        names.append(new)
-
-    def break_a_lookup(target: str) -> None:
-        others = [rf"/tables/{name}\b" for name in names if name != target]
-        route = rng.choice([*others, r"/namespaces(\?\S*)? ", rf"/{lake.schema}/tables(\?\S*)? "])
-        answer, times = rng.choice(
-            [
-                (Answer.of_catalog(403, "ForbiddenException"), ALWAYS),
-                (Answer.of_catalog(400, "BadRequestException"), 1),
-                (Answer.of_catalog(404, "NoSuchTableException"), 1),
-                (Answer.of_catalog(429, "TooManyRequests"), 4),
-                (Answer.of_catalog(503, "ServiceUnavailableException"), 4),
-                (Answer(200, b"<html>Sign in</html>"), 2),
-                (None, 2),
-            ]
-        )
-        lake.gateway.on(rf"^GET \S*{route}", lambda _: answer, times)
 
     def needed() -> set[Path]:
         return needed_files(load(lake, name) for name in names)
 
     for step in range(24):
         while len(names) < 2 or (len(names) < 5 and rng.random() < 0.3):
-            add_table()
+            add_table(lake, rng, names, f"t{next(numbers)}")
         table = load(lake, name := rng.choice(names))
         earlier = rng.choice(table.snapshots()).snapshot_id
         changes = [f"INSERT INTO {name} VALUES {step}", f"CREATE OR REPLACE TABLE {name} AS SELECT {step} AS n"]
         changes += [f"ALTER TABLE {name} EXECUTE {it}" for it in ("optimize", f"rollback_to_snapshot({earlier})")]
         deleters = [f"DROP TABLE {name}", f"ALTER TABLE {name} {EXPIRE}", f"ALTER TABLE {name} {ORPHANS}"]
         sql, before = rng.choice(rng.choice([changes, deleters])), needed()
-        # A deleter answers for the files that its table had in its own location.
-        own = {it for it in needed_files([table]) if re.fullmatch(rf"{on_disk(table.location())}/{OWN_FILE}", str(it))}
-        own = {plant_orphan(table)} if sql.endswith(ORPHANS) else own if sql in deleters else set()
+        own = {plant_orphan(table)} if sql.endswith(ORPHANS) else own_files(table) if sql in deleters else set()
         is_faulty = sql in deleters and rng.random() < 0.6
         if is_faulty:
-            break_a_lookup(name)
+            break_a_lookup(lake, rng, names, name)
         ending = lake.run(sql)
         lake.gateway.on("^GET ", lambda request: request.forward(), ALWAYS)
         lake.wait_until_tidy()
