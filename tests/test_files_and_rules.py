@@ -88,6 +88,22 @@ def test_a_column_that_is_renamed_file_by_file_stays_hidden(start, tables, reads
     assert scene.bob("TABLE people") == [(3, "secret", "Oslo")]
 
 
+def test_a_renamed_column_stays_hidden_though_the_older_file_is_written_again(start, tables):
+    scene = start("{ allow = ['read'], hidden_columns = ['ssn'] }")
+    write_day(tables / "people", 1, ssn="secret")
+    assert scene.bob("TABLE people") == [(1,)]
+    write_day(tables / "people", 2, tax_id="secret")
+    (tables / "people/1.parquet").touch()
+    assert scene.bob("TABLE people ORDER BY id") == [(1,), (2,)]
+
+
+def test_among_sparse_files_a_column_that_shares_one_with_the_hidden_column_is_shown(start, tables):
+    scene = start("{ allow = ['read'], hidden_columns = ['email'] }")
+    for day, columns in enumerate([{"email": "secret"}, {"url": "x"}, {"email": "secret", "plan": "free"}], 1):
+        write_day(tables / "events", day, **columns)
+    assert scene.bob("SELECT plan FROM events WHERE id = 3") == [("free",)]
+
+
 def test_a_mask_and_a_filter_refuse_a_column_that_is_renamed_file_by_file(start, tables):
     scene = start("""{ table = 'masked', allow = ['read'], masks = { held = "'*'" } },
         { table = 'filtered', allow = ['read'], filter = 'held IS NULL' }""")
@@ -208,6 +224,17 @@ def test_daily_imports_from_a_closed_landing_place_stay_readable(start, rest, ta
         orders.add_files([write(tables / f"landing/{day}/0.parquet", PAY)])
         assert scene.bob("SELECT sum(id) FROM lake.s.orders") == [(day,)]
     assert scene.bob("TABLE holdfast.default.landing") == DENIED
+
+
+def test_an_import_from_beside_a_denied_table_is_readable_below_a_folder_that_looks_like_a_partition(
+    start, rest, tmp_path
+):
+    scene, other = start("{ table = 'pay', allow = [] }, { allow = ['read'] }", f"lake={rest.url}"), rest.pyiceberg()
+    other.create_table("s.pay", PAY.schema, location=f"file://{tmp_path}/env=prod/pay")
+    for name, source, expected in [("orders", "landing", [(1, 9)]), ("copy", "pay", DENIED)]:
+        file = write(tmp_path / f"env=prod/{source}/day=1/0.parquet", PAY)
+        other.create_table(f"s.{name}", PAY.schema).add_files([file])
+        assert scene.bob(f"TABLE lake.s.{name}") == expected, name
 
 
 def test_a_table_without_imports_does_not_wait_for_a_broken_neighbour(start, rest):

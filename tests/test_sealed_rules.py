@@ -38,3 +38,21 @@ def test_no_work_depends_on_a_hidden_row(cluster_with_users, security, write_tab
     for table in ("filtered", "w.default.of_denied", "w.default.of_closed", "w.default.around"):
         assert work(table, 9999) == work(table, 9998), table
     assert work("pruned", 9999) != work("pruned", 9998)
+
+
+@pytest.mark.parametrize("visible", ["region = 'eu'", "salary < 10000"])
+def test_the_order_of_a_joins_rows_does_not_depend_on_a_hidden_value(
+    cluster_with_users, security, write_table, tmp_path, visible
+):
+    """By the bounds of `high`, hardly a row is under 10,000, so a join would hold it and stream the other table."""
+    for name, hidden in ("low", 10_000), ("high", 10**12):
+        columns = f"range id, IF(id = 9999, 'us', 'eu') region, IF(id = 9999, {hidden}, id) salary"
+        write_table(name, f"SELECT {columns} FROM range(10000)")
+    write_table("other", "SELECT 2000 - range id FROM range(2000)")
+    rule = f'{{ allow = ["read"], filter = "{visible}", sealed = true }}'
+    (access := tmp_path / "access.toml").write_text(f"rule = [{{ table = 'other', allow = ['read'] }}, {rule}]")
+    bob = cluster_with_users(coordinator={"access": access}).client(token=security.tokens["bob"])
+    for condition in ("true", "salary < 10000", "salary = 7 OR salary = 8"):
+        sql = "SELECT id FROM {} JOIN other USING (id) WHERE " + condition
+        low, high = (bob.query(sql.format(name)).rows for name in ("low", "high"))
+        assert low and low == high, condition

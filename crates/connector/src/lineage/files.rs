@@ -7,6 +7,7 @@
 //! (id, ssn)  (id, ssn, tax)          none: an added column shares a file with the old one
 //! (id, ssn)  (id, tax)               tax from ssn
 //! (id, ssn)  (id)  (id, tax)         none: ssn had been dropped before
+//! (id, ssn)  (id, url)  (id, ssn, x) url from ssn, and x from url alone
 //! ```
 
 use std::collections::{BTreeSet, HashMap};
@@ -42,8 +43,9 @@ impl Presence {
         Some(Self { groups: own, first_ms, dropped_ms })
     }
 
-    fn may_replace(&self, old: &Self) -> bool {
-        old.first_ms <= self.first_ms
+    /// A column that was seen earlier is the older one, even if its files have since been written again.
+    fn may_replace(&self, old: &Self, is_known: bool) -> bool {
+        (is_known || old.first_ms <= self.first_ms)
             && old.dropped_ms.is_none_or(|dropped_ms| dropped_ms >= self.first_ms)
             && self.groups.is_disjoint(&old.groups)
     }
@@ -84,9 +86,16 @@ pub(super) fn follow_renames(
             continue;
         }
         let mut column = std::mem::take(&mut columns[*position]);
-        for (old, _) in presences.iter().filter(|(_, old)| presence.may_replace(old)) {
-            if column.may_be_of(&columns[*old].family) {
-                column.descend_from(&columns[*old]);
+        let by_position = column.former_names.clone();
+        for (old, of_old) in presences.iter().map(|(old, of_old)| (&columns[*old], of_old)) {
+            if column.may_be_of(&old.family) && presence.may_replace(of_old, known.contains_key(&*old.name)) {
+                column.descend_from(old);
+            }
+        }
+        // Otherwise one false alarm among sparse files would pass to nearly every later column.
+        for (beside, _) in presences.iter().filter(|(_, other)| !presence.groups.is_disjoint(&other.groups)) {
+            if !by_position.contains(&columns[*beside].name) {
+                column.former_names.remove(&columns[*beside].name);
             }
         }
         room.thin(&mut column, thinned);
@@ -118,6 +127,7 @@ fn a_column_descends_from_those_that_went_as_it_came() {
         ("a b,a c,a b", "c<b"),
         ("a b,a,a b,a,a c", "c<b"),
         ("a b,a c,a d", "c<b d<b d<c"),
+        ("a b,a c,a b d", "c<b d<c"),
         ("r.a r.b,r.a r.c", "c<b"),
     ] {
         let times = files.split(',').zip(0..).into_group_map();

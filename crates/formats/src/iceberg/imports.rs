@@ -75,7 +75,12 @@ fn parent(path: &str) -> &str {
 /// The folder around the partitions, as `t` for `t/day=1/0.parquet`. It stands for all files in them. Any other folder
 /// may have tables in it beside its files, and is stood for by one of those.
 fn without_partitions(path: &str) -> Option<&str> {
-    parent(path).split_once('=').map(|(before, _)| parent(before))
+    let (mut folder, mut around) = (parent(path), None);
+    // A name such as `env=prod` further up is no partition, and may have many tables below it.
+    while let Some((above, _)) = folder.rsplit_once('/').filter(|(_, name)| name.contains('=')) {
+        (folder, around) = (above, Some(above));
+    }
+    around
 }
 
 fn one_in_each_folder<'a>(paths: impl Iterator<Item = &'a str>) -> Vec<&'a str> {
@@ -84,7 +89,7 @@ fn one_in_each_folder<'a>(paths: impl Iterator<Item = &'a str>) -> Vec<&'a str> 
 
 #[test]
 fn few_paths_stand_for_many_files() {
-    let paths = ["/a/0", "/a/1", "/t/day=1/0", "/t/day=2/hour=3/0", "/u/day=1/0"];
+    let paths = ["/a/0", "/a/1", "/t/day=1/0", "/t/day=2/hour=3/0", "/u/day=1/0", "/env=1/v/day=1/0"];
     let chosen = one_in_each_folder(paths.into_iter()).into_iter().map(|it| without_partitions(it).unwrap_or(it));
-    assert_eq!(chosen.collect_vec(), ["/a/0", "/t", "/u"]);
+    assert_eq!(chosen.collect_vec(), ["/a/0", "/t", "/u", "/env=1/v"]);
 }

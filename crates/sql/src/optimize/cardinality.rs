@@ -100,6 +100,16 @@ impl Estimate {
         Self::over(plan, plan.inputs().into_iter().map(Self::of).collect())
     }
 
+    /// As many rows as the largest table that `plan` reads, and nothing of their values. An estimate chooses the order
+    /// of joins, which shows in the order of rows, so that of a sealed barrier must not depend on what it hides.
+    pub fn by_size_alone(plan: &LogicalPlan) -> Self {
+        let rows = match plan {
+            LogicalPlan::TableScan(scan) => Self::table(scan).rows,
+            _ => plan.inputs().into_iter().map(|input| Self::by_size_alone(input).rows).fold(1., f64::max),
+        };
+        Self { columns: vec![Values::unknown(rows); plan.schema().fields().len()], ..Self::new(rows) }
+    }
+
     /// The estimate of `plan`, given those of its inputs.
     pub fn over(plan: &LogicalPlan, mut inputs: Vec<Self>) -> Self {
         let width = plan.schema().fields().len();

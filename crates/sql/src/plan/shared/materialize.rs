@@ -174,7 +174,9 @@ impl Plans {
         for shared in self.shared {
             let plan = optimize(shared.plan.clone())?;
             let table = SharedTable::of(&shared.scan).ok_or_else(|| internal_datafusion_err!("a mention is lost"))?;
-            table.estimate.get_or_init(|| Estimate::of(&plan));
+            table
+                .estimate
+                .get_or_init(|| if table.is_sealed { Estimate::by_size_alone(&plan) } else { Estimate::of(&plan) });
             optimized.push((shared, plan));
         }
         let root = optimize(self.root)?;
