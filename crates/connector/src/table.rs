@@ -42,8 +42,6 @@ pub struct Table {
     statistics: Option<Arc<Statistics>>,
     /// See [`with_statistics_ignored`].
     ignores_statistics: bool,
-    /// See [`with_files_listed_by`].
-    listed_by: Option<Vec<Expr>>,
 }
 
 /// A metadata column or a subfield, which a query reads beside the snapshot's own columns.
@@ -66,7 +64,6 @@ impl Table {
             summarized_by: None,
             statistics: None,
             ignores_statistics: false,
-            listed_by: None,
         }
     }
 
@@ -177,11 +174,6 @@ pub fn with_statistics_ignored(pinned: Arc<dyn TableProvider>) -> Arc<dyn TableP
         Some(table) => Arc::new(Table { ignores_statistics: true, ..table.clone() }),
         None => pinned,
     }
-}
-
-/// The same table, whose scans are cut into tasks from all the files that these filters leave. Others prune only in the tasks.
-pub fn with_files_listed_by(pinned: &dyn TableProvider, filters: Vec<Expr>) -> Option<Arc<dyn TableProvider>> {
-    Some(Arc::new(Table { listed_by: Some(filters), ..pinned.downcast_ref::<Table>()?.clone() }))
 }
 
 /// The same table, with the statistics that `SHOW STATS` gives. `None` if they are those that it has.
@@ -349,15 +341,13 @@ impl TableProvider for Table {
         let keys = |alike: &Vec<Expr>| summaries::keys(alike.iter().chain(filters)).iter().map(physical).try_collect();
         let summary_keys: Option<Vec<_>> = self.summarized_by.as_ref().map(keys).transpose()?;
         let summary_keys = summary_keys.as_deref();
-        let listed_by = filters.iter().filter(|it| self.listed_by.as_ref().is_none_or(|all| all.contains(it)));
-        let listed_by = listed_by.map(physical).collect::<DataFusionResult<Vec<_>>>()?;
         let filters = filters.iter().map(physical).collect::<DataFusionResult<Vec<_>>>()?;
 
         let partitions = if self.ignores_statistics { self.snapshot.partition_columns() } else { Vec::new() };
         let may_prune = |filter: &&_| {
             !self.ignores_statistics || collect_columns(filter).iter().all(|it| partitions.contains(&read[it.index()]))
         };
-        let pruner = Pruner::new(&read_schema, listed_by.iter().filter(may_prune));
+        let pruner = Pruner::new(&read_schema, filters.iter().filter(may_prune));
         let most_files = state.config().get_extension::<MostListedFiles>().map_or(u64::MAX, |most| most.0);
         let search = Search { read: &roots, pruner: &pruner.of_first_columns(stored.len()), most_files, summary_keys };
         let found = self.files(search).await.map_err(external)?;

@@ -192,9 +192,6 @@ impl Plans {
             }
             let plan = match demand.condition(&shared.plan.schema().columns())? {
                 None => plan,
-                condition if shared.is_barrier() && std::env::var_os("CUT_FIRST").is_some() => {
-                    listed_as_in(optimize(build::filter(shared.plan, condition)?)?, &plan)?
-                }
                 condition => optimize(build::filter(shared.plan, condition)?)?,
             };
             let (all, columns) = (plan.schema().columns(), demand.columns);
@@ -217,27 +214,6 @@ impl Plans {
         let root = rewrite(self.root, &mut Materializer { ids: &mut ids, shared: &mut shared })?;
         Ok(Self { root, shared, ids })
     }
-}
-
-/// Has each scan of `plan` list the files that it would in `unfiltered`, which lacks the reader's conditions.
-fn listed_as_in(plan: LogicalPlan, unfiltered: &LogicalPlan) -> Result<LogicalPlan> {
-    let mut own = HashMap::new();
-    unfiltered.apply(|node| {
-        if let LogicalPlan::TableScan(scan) = node {
-            own.insert(scan.table_name.clone(), scan.filters.clone());
-        }
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    let relist = |node: LogicalPlan| {
-        let LogicalPlan::TableScan(mut scan) = node else { return Ok(Transformed::no(node)) };
-        let filters = own.get(&scan.table_name).cloned().unwrap_or_default();
-        if let Some(table) = super::provider(&scan).and_then(|it| holdfast_connector::with_files_listed_by(it, filters))
-        {
-            scan.source = super::provider_as_source(table);
-        }
-        Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
-    };
-    plan.transform_up(relist).data()
 }
 
 fn note_wanted(plan: &LogicalPlan, wanted: &mut HashMap<u32, Demand>) -> Result<()> {
