@@ -42,12 +42,27 @@ A note outlives a table that another engine has dropped. It does not count for a
 An import is also how a landing folder is published, so rules follow it as they follow a rename: not those for a whole catalog, and not past `renamed_from`. Only rules that limit reading follow, since a write
 to the importer changes nothing of the source. The first version looked for imports only when a table was read, so a writer could rename the hidden column. [Large tables without a sign of imports](bugs/security-files-shared-outside-a-folder.md) are not searched.
 
+Each query still compares one path for each imported folder, unless the folders are partitions such as `day=1`. With 60,000 such folders, on a loaded machine, a restricted user's query took 0.55 s in a bucket and 1.8 s on a disk,
+and the first one 1.0 s and 2.5 s. An admin's took 0.03 s.
+
 ## Pruning
 [Pruning tells of hidden rows](bugs/security-pruning-shows-in-metrics.md) by a query's pages and by its time.
 
 | option | |
 |---|---|
-| Cut tasks before the reader's conditions prune | Each query of one day would list and schedule all days, and the time would still tell. |
+| Cut tasks before the reader's conditions prune | Built and measured, below. Each query of one day lists and schedules all days, and the time still tells. |
 | Gather each result in one task | That evens out the pages. Large results would pass through one core, and the order and the time would still tell. |
 | Seal every barrier | Each dashboard under a row filter would scan all of its tenant's rows. |
 | **`sealed = true` on a rule** | Chosen. It closes all three where the operator needs that, by the barrier that fallible views have already. |
+
+The first is in the commit "Cut a barrier's tasks before its reader's conditions prune, as a trial". Beneath a barrier, the coordinator listed files by the barrier's own conditions, and only tasks applied the reader's.
+The open bug's two probes then had the same pages and tasks, but still scanned 0 and 57,737 bytes. On a folder of 1,000 daily files under a row filter, in a debug build on a loaded machine, timed alternately:
+
+| ms, five runs each | today | tasks cut first |
+|---|---|---|
+| One day | 843, 313, 260, 342, 366 | 1,299, 761, 666, 725, 726 |
+| A range within one file | 265, 176, 169, 277, 259 | 795, 1,425, 641, 486, 587 |
+
+That is with every footer cached, and it grows with the table. The keys of joins would have to stop pruning too. Every restricted reader would pay that, and whoever probes would go by the time instead, so it was taken back.
+
+A sealed barrier also needs an estimate that knows nothing of values, or [the order of a join](bugs/security-join-order-crosses-a-seal.md) tells them.

@@ -32,7 +32,7 @@ def iceberg_rest(tmp_path_factory):
 @pytest.fixture
 def lake(tmp_path, iceberg_rest):
     iceberg_rest.clear()
-    with lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url, deletion_delay_seconds=0) as own:
         yield Lake(*own, iceberg_rest.pyiceberg())
 
 

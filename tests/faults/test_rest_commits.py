@@ -39,7 +39,8 @@ def iceberg_rest(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def shared(tmp_path_factory, iceberg_rest):
-    with lake_cluster(tmp_path_factory.mktemp("rest-commits"), iceberg_rest.url) as shared:
+    """Its drops purge at once. Under a delay, one that hit the wrong table would show only an hour later."""
+    with lake_cluster(tmp_path_factory.mktemp("rest-commits"), iceberg_rest.url, deletion_delay_seconds=0) as shared:
         yield shared
 
 

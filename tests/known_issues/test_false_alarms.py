@@ -4,6 +4,7 @@ import pytest
 
 from harness import wait_until
 from harness.known_issues import outcome, scene
+from tests.test_files_and_rules import write_day
 from tests.test_reach_of_rules import BOTH, MASK, US
 from tests.test_rebuilds_and_filters import NARROW, WIDE, start  # noqa: F401
 
@@ -68,3 +69,13 @@ def test_a_column_that_went_before_the_view_was_made_is_no_change(cluster_with_u
         for sql in US, "CREATE TABLE eu AS SELECT 1 id, 5 junk, 'a@x' email", "ALTER TABLE eu DROP COLUMN junk", view:
             root.query(sql, catalog="w")
     assert outcome(bob, "TABLE w.default.v ORDER BY 1") == BOTH
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-false-alarms-of-files.md")
+def test_a_column_that_only_other_sparse_files_have_is_shown(cluster_with_users, security, tables, tmp_path):
+    with scene():
+        for day, column in enumerate(("email", "url", "email"), 1):
+            write_day(tables / "events", day, **{column: "x"})
+        (access := tmp_path / "access.toml").write_text("rule = [{ allow = ['read'], hidden_columns = ['email'] }]")
+        bob = cluster_with_users(coordinator={"access": access}).client(token=security.tokens["bob"])
+    assert outcome(bob, "SELECT count(url) FROM events") == [(1,)]
