@@ -26,6 +26,9 @@ use crate::schema_room::SchemaRoom;
 
 /// If it still cannot be told who else needs some files this long after they were due, they stay for good.
 const PURGE_PATIENCE: Duration = Duration::from_hours(24);
+/// For so long, or a quarter of the retention, a `DROP` is looked at again, however short the deletion delay is. A late
+/// request of it may hide a table, which only its note leads to.
+const WATCH_FOR_LATE_REQUESTS: Duration = Duration::from_hours(1);
 
 /// What is left to do for a write after a look at it. Times are on the ledger's clock.
 enum Next {
@@ -240,7 +243,14 @@ impl Leftovers {
         if has_freed_files && !purge(node, catalog, &intent, is_overdue).await {
             return Ok(Next::Deferred(again_us));
         }
-        if intent.drops() { self.remove(note).await } else { Ok(next) }
+        if !intent.drops() {
+            return Ok(next);
+        }
+        let watch = WATCH_FOR_LATE_REQUESTS.min(Duration::from_secs(node.settings.retention_seconds / 4));
+        match ended_at_us.saturating_add(watch.as_micros() as i64) {
+            until_us if now_us < until_us => Ok(Next::Collected(Some(until_us.min(again_us)))),
+            _ => self.remove(note).await,
+        }
     }
 
     async fn remove(&self, note: &ObjectMeta) -> Result<Next, QueryError> {
