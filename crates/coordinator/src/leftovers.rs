@@ -243,13 +243,11 @@ impl Leftovers {
         if has_freed_files && !purge(node, catalog, &intent, is_overdue).await {
             return Ok(Next::Deferred(again_us));
         }
-        if !intent.drops() {
-            return Ok(next);
-        }
         let watch = WATCH_FOR_LATE_REQUESTS.min(Duration::from_secs(node.settings.retention_seconds / 4));
-        match ended_at_us.saturating_add(watch.as_micros() as i64) {
-            until_us if now_us < until_us => Ok(Next::Collected(Some(until_us.min(again_us)))),
-            _ => self.remove(note).await,
+        match intent.drops().then_some(ended_at_us.saturating_add(watch.as_micros() as i64)) {
+            None => Ok(next),
+            Some(until_us) if now_us < until_us => Ok(Next::Collected(Some(until_us.min(again_us)))),
+            Some(_) => self.remove(note).await,
         }
     }
 
