@@ -171,8 +171,9 @@ def test_random_deleters_and_late_importers_while_coordinators_die_and_lookups_f
         else:
             import_files(create(lake, new), earlier)
 
+    folders = set()
     for _ in range(2):
-        freed, folders = set(), set()
+        freed = set()
         for step in range(14):
             while len(names) < 2 or (len(names) < 5 and rng.random() < 0.3):
                 add_table(lake, rng, names, f"t{next(numbers)}")
@@ -201,15 +202,12 @@ def test_random_deleters_and_late_importers_while_coordinators_die_and_lookups_f
             freed -= (after := needed())
             assert not missing(after), (step, sql)
 
-        def waiting_lists():
-            return [it for folder in folders for it in matches(folder, "metadata/_*")]
-
         break_a_lookup(lake, rng, names, "")
         replace_coordinator(deletion_delay_seconds=1, sweep_seconds=1)
         time.sleep(rng.uniform(0, 2))
         replace_coordinator(deletion_delay_seconds=1, sweep_seconds=1)
         lake.gateway.on("^GET ", lambda request: request.forward(), ALWAYS)
-        wait_until(lambda: not waiting_lists(), "the collector")
+        wait_until(lambda: not any(matches(it, "metadata/_*") for it in folders), "the collector")
         assert not missing(needed())
         assert missing(freed) == freed
         replace_coordinator(**NO_SWEEPS)
