@@ -37,9 +37,15 @@ impl Files<'_> {
         store.put(&address.path, bytes.into()).await.map(drop).map_err(|error| from_store(file, error))
     }
 
-    /// The manifest lists in a table's folder of metadata. A bucket is not asked for the versions before them, which may be a day's.
+    /// The manifest lists in a table's folder of metadata.
     pub async fn manifest_lists_in(self, folder: &Address) -> Result<Vec<ObjectMeta>> {
-        let (store, first) = (self.storage.store(folder).await?, folder.path.clone().join("snap"));
+        self.listed_after(folder, "snap").await
+    }
+
+    /// The files whose names sort after `first`. A table's versions begin with digits and may be a day's, so this spares a
+    /// bucket the listing of them.
+    pub async fn listed_after(self, folder: &Address, first: &str) -> Result<Vec<ObjectMeta>> {
+        let (store, first) = (self.storage.store(folder).await?, folder.path.clone().join(first));
         let listing = store.list_with_offset(Some(&folder.path), &first);
         listing.try_collect().await.map_err(|error| from_listing(folder, error))
     }

@@ -13,7 +13,7 @@
 //!
 //! Values are never looked at, so a column that is filled with a copy of another is a new one.
 //!
-//! [`files`] finds the renames among the files of one folder, and [`thinning`] bounds what is kept.
+//! `files` finds the renames among the files of one folder, and `thinning` bounds what is kept.
 
 mod files;
 mod history;

@@ -108,7 +108,7 @@ impl Description {
 
     /// How many files the metastore has counted in a managed table without partitions, if `listing` of its folder has fewer and
     /// nothing newer. A bucket is moved file by file, so that is how a rename looks half-way. The counts of partitions prove
-    /// less, since Spark leaves them stale: see [`super::moves`].
+    /// less, since Spark leaves them stale: see `moves.rs`.
     pub fn unmet_count_of_files(&self, listing: &ListResult) -> Option<i64> {
         let number = |name: &str| self.parameters.get(name)?.parse::<i64>().ok();
         let (counted, counted_at_s) = (number("numFiles")?, number("transient_lastDdlTime")?);

@@ -62,7 +62,7 @@ impl<'a> PendingDeletion<'a> {
     /// Where the folder may not be listed, each is left to the collector of its own statement.
     async fn list(files: Files<'a>, location: &str, prefix: &str) -> Result<Vec<Self>> {
         let folder = files.address(&folder_of(location))?;
-        let listed = match files.storage.descendants(&folder).await {
+        let listed = match files.listed_after(&folder, prefix).await {
             Err(error) if !will_pass(&error) => return Ok(Vec::new()),
             listed => listed?,
         };
