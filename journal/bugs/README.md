@@ -21,6 +21,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [The shell dropped a tab from a string that was pasted while a query ran](clients-shell-drops-a-pasted-tab.md)
 - [The shell dropped statements that were typed or pasted while a query ran](clients-shell-drops-lines-typed-ahead.md)
 - [A member of etcd that was started on an old copy of its disk could vote, and confirmed queries could then be lost](cluster-old-disk-votes.md)
+- [An old disk passed `holdfast check-disk` by a note from an earlier start](cluster-old-note-passes-an-old-disk.md)
 - [`holdfast adopt --move` and coordinators accepted a store that was older than the ledger](cluster-older-store-is-accepted.md)
 - [One false 404 erased the current hour's history](cluster-one-404-erases-history.md)
 - [A running cluster's backup lost the whole history, and the ids of queries of any age](cluster-slow-backup-loses-old-queries.md)
@@ -107,6 +108,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [With SeaweedFS's catalog a late `DROP SCHEMA` destroyed the tables of the next schema of its name](writes-seaweedfs-late-drop-of-a-schema.md)
 - [With SeaweedFS's catalog a coordinator that died during a `CREATE` could leave a table without its files](writes-seaweedfs-rename-cut-in-half.md)
 - [With SeaweedFS's catalog two statements at once could lose a table or its files](writes-seaweedfs-statements-race.md)
+- [With a short deletion delay, nobody undoes what a late request of a `DROP` does](writes-short-delay-forgets-a-drop.md)
 - [Through REST an `INSERT` was `complete` without its rows, if its table kept swapping names with another](writes-swap-hides-a-table.md)
 - [A swap of names hid an importing table from a `DROP`, which deleted its files](writes-swap-of-names-hides-an-importer.md)
 - [Through REST an `INSERT` whose request is lost is `complete` without its rows, if its table swaps names with another before every look](writes-table-dodges-every-look.md)
@@ -126,10 +128,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A worker that lacked a table's mount wrote to its own disk, and the `INSERT` was `complete`](writes-worker-without-the-mount.md)
 
 ## A write that is not what its client was told
-- **Open:** [A coordinator of 0.2 that wakes after an hour of an upgrade can overwrite a query's pages, or run an `INSERT` again](archive-old-coordinator-wakes.md)
 - **Open:** [On a REST catalog without idempotency keys, a `RENAME` or `DROP` that arrives late or twice can move the next table of that name](writes-07-late-rename.md)
 - **Open:** [On a REST catalog without idempotency keys, a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that arrives late or twice can undo a later statement](writes-33-late-views-and-schemas.md)
 - **Open:** [After a restart of every coordinator, cancelling a write gives `COMMIT_UNKNOWN` if its table's folder has been deleted](writes-cancel-after-a-restart.md)
+- **Open:** [A `RENAME` or `DROP SCHEMA` that was made fails, if a REST catalog loses its idempotency keys before it has answered](writes-catalog-forgets-its-keys.md)
 - **Open:** [A clone of a cluster that was started without `holdfast adopt` can call a write cancelled or failed that the original makes](writes-clone-gives-another-outcome.md)
 - **Open:** [On a REST catalog without idempotency keys, a `RENAME` or `DROP SCHEMA` that races another engine can be `complete` though it did not make its change](writes-complete-for-anothers-change.md)
 - **Open:** [In a cluster without a warehouse, a `DROP` through REST that a restored backup lacks is made again if it is sent again](writes-forgotten-drop-is-made-again.md)
@@ -139,6 +141,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [On a REST catalog without idempotency keys, a `RENAME` that a gateway repeats can be reported as failed, if another engine at once undoes it and takes the new name](writes-refusal-of-a-second-copy.md)
 - **Open:** [On a REST catalog, an `INSERT` that was denied can still take effect if the right is granted and a gateway then resends its commit](writes-refused-commit-is-replayed.md)
 - **Open:** [In a cluster without a warehouse, restoring etcd and the store without `holdfast adopt` can run a REST catalog's statement without rows a second time](writes-undone-before-a-restore.md)
+- [A coordinator of 0.2 that wakes after an hour of an upgrade can overwrite a query's pages, or run an `INSERT` again](archive-old-coordinator-wakes.md)
 - [The console made a write twice after a gateway's error in JSON](clients-gateway-error-passes-for-a-refusal.md)
 - [Trino's clients timed out while a statement was planned, and its write was made afterwards](clients-slow-planning-outlasts-trinos-clients.md)
 - [A repeated write whose body stalled got a final 400, and then took effect](clients-stalled-repeat-gets-400.md)
@@ -164,6 +167,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Through REST a 403 for a view was taken for its absence, so `DROP VIEW IF EXISTS` was complete and dropped nothing](writes-denied-view-counts-as-gone.md)
 - [After `--tombstone-days` was raised, a new write under a freed id was `complete` and wrote nothing](writes-freed-id-passes-for-a-repeat.md)
 - [A write through Trino's protocol took effect after it was cancelled or had failed, if the store applied one PUT late](writes-late-put-undoes-a-withdrawal.md)
+- [After a restore, a write that had been made was called cancelled if a late request had emptied its ticket](writes-late-request-empties-a-ticket.md)
 - [Through REST `DROP TABLE IF EXISTS "a%20b"` was `complete`, and left another engine's table of that name](writes-odd-name-passes-for-absent.md)
 - [An `INSERT` that a gateway had repeated was told as failed, if its table was then dropped and had left an older metadata file](writes-older-metadata-passes-for-the-last.md)
 - [Through REST, a change of a view ended with `COMMIT_UNKNOWN` if the same cluster dropped or renamed the view meanwhile](writes-own-drop-hides-a-views-change.md)
@@ -186,10 +190,11 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 ## Wrong answers
 - **Open:** [An Iceberg manifest list that is cut exactly between two blocks can lose rows without an error, if its snapshot lacks right totals](tables-cut-list-without-signs.md)
 - **Open:** [A Parquet file with wrong statistics, or with a damaged value and no checksums, gives a wrong answer and no error](tables-damage-that-looks-sound.md)
-- **Open:** [An Iceberg table that is read by location can show the rows of a commit that failed](tables-failed-commit-by-location.md)
+- **Open:** [An Iceberg table that is read by location can show the rows of a commit that failed, unless one of the cluster's catalogs has it](tables-failed-commit-by-location.md)
 - **Open:** [A plain folder gives a part of its rows while a writer that stages nothing replaces its files](tables-folder-that-is-being-replaced.md)
 - **Open:** [A Hive table in a bucket gives a part of its rows while another engine's move of its folder stalls, or if the table is external](tables-hive-table-that-is-being-moved.md)
 - **Open:** [An Iceberg file in a bucket that is overwritten at its size, within the second of a query's acceptance, is read as if it were unchanged](tables-overwrite-that-keeps-its-time.md)
+- **Open:** [Valid text with some of Unicode's last code points can be taken for text that is not UTF-8](tables-valid-text-taken-for-escaped.md)
 - [`holdfast attach` took a missing page in the middle of a result for its end](clients-attach-ends-at-a-missing-page.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [The language of a Trino client was ignored: names of months and separators in numbers were always American](clients-language-is-ignored.md)
@@ -311,6 +316,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A partition with only JSON files was left out of a total, and sound files of other formats were called corrupt](tables-partition-of-another-format.md)
 - [A partition that was set aside as `_day=..` or staged as `_tmp_day=..` was read too](tables-partition-that-is-set-aside.md)
 - [The partition folders `zip=00501` and `zip=501` were one value, and `k=1e-7` was text](tables-partition-values.md)
+- [`ILIKE 's%'` found Latin-1 text that begins with `Æ`, and `LIKE '%!%' ESCAPE '!'` missed text that is not UTF-8](tables-pattern-saw-an-escaped-text.md)
 - [An index that pandas stored as a range was NULL beside other files' values](tables-range-index-of-pandas.md)
 - [A coordinator with a stale key listed no columns](tables-refused-credentials-empty-a-listing.md)
 - [Three kinds of Spark's tables in a Hive Metastore were misread](tables-spark-describes-it-otherwise.md)
@@ -371,6 +377,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A file of rules was applied half written if its writer stalled](security-half-written-rules.md)
 - [The error of a broken view named tables and columns that its reader is denied](security-hints-within-views.md)
 - [A hidden column shows after a rename, a rebuild and another rename](security-inherited-rule-is-shed-by-a-rename.md)
+- [The order of a join's rows tells of the values that a sealed rule hides](security-join-order-crosses-a-seal.md)
 - [The reader's own error gave the greatest key among a view's hidden rows](security-key-ranges-leave-the-barrier.md)
 - [A late comment on a view's column undid a replacement, and ran the old text as the new owner](security-late-comment-restores-a-view.md)
 - [A link into a denied table was not seen if it led on from there](security-link-into-a-table-of-links.md)
@@ -392,6 +399,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A renamed table leaves the rule for its former name when its catalog is renamed](security-renamed-catalog-sheds-former-names.md)
 - [Renaming a hidden or read-only column made it readable or writable](security-renamed-column-is-not-hidden.md)
 - [Renaming a table lifted its mask, its filter or its denial](security-renamed-table-sheds-its-rule.md)
+- [A hidden column of a folder shows under its new name if its older file is written again](security-rewritten-file-hides-a-rename.md)
 - [A view ran as an admin who shared its owner's name, and a token could leave its groups untold](security-rights-of-a-name.md)
 - [Users, rules and limits that `tar` unpacked with their folder never took effect](security-rules-unpacked-by-tar.md)
 - [A symbolic link or a second catalog gave a denied table another name](security-second-names.md)
@@ -549,6 +557,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [Each reclaim adds a little to the CPU time of a broadcast join, so that many can pass a tight limit](promises-reclaims-still-add-cpu-time.md)
 - **Open:** [A user can exceed `queries_at_once` if a running query has had no coordinator for 40 s, or all have been restarted](promises-unclaimed-query-is-not-counted.md)
 - **Open:** [`tasks_rerun` can be too low if a query loses its owner and its workers at once](promises-unrecorded-launches.md)
+- **Open:** [Among files that each have only some columns, a harmless column is taken for a restricted one](security-false-alarms-of-files.md)
 - **Open:** [A rebuild that adds a column just before a filtered one of its type locks filtered readers out, even if the next takes it back](security-false-alarms-of-rebuilds.md)
 - **Open:** [The audit line of a retryable refusal can be lost with its coordinator](security-line-of-a-use-is-lost.md)
 - **Open:** [`SHOW TABLES` can list a server's table that the user may not read, if the rule denies its files in another catalog](security-listed-though-denied-by-a-link.md)
@@ -557,10 +566,13 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [A subquery's item can raise an error for a row that is dropped only after a join, a union or a shared `WITH` query](sql-item-fails-for-a-row-that-is-dropped-later.md)
 - **Open:** [A valid Iceberg table fails with `CORRUPT_FILE` if Spark left its file totals too high, PyIceberg appended, and Spark's snapshots expired](tables-high-totals-after-expiry.md)
 - **Open:** [A grouping or join by the key that orders many small files runs in very few tasks, which costs time](tables-key-ranges-of-small-files.md)
+- **Open:** [A query can get nothing for a minute while some coordinators have lost the store and the catalog](writes-cut-off-coordinators-starve-a-write.md)
 - **Open:** [A server catalog that is down or denies a table fails the expiries of other catalogs](writes-down-catalog-stops-upkeep.md)
+- **Open:** [With vended credentials, a table that was dropped within the hour keeps the files that it had imported from being erased](writes-dropped-importer-keeps-files.md)
 - **Open:** [A write's unused files are not deleted if their table was dropped from a REST catalog and left metadata files behind](writes-garbage-beside-stray-metadata.md)
 - **Open:** [On a REST catalog without idempotency keys, a `RENAME` that ends with `COMMIT_UNKNOWN` can keep dbt from building its model for ten minutes](writes-lost-rename-holds-back-its-source.md)
 - **Open:** [`optimize` fails with `COMMIT_CONFLICT` if a `MERGE`, `UPDATE` or `DELETE` changes one of its files meanwhile](writes-optimize-beside-merge.md)
+- **Open:** [A `CREATE` that has waited for `--stall-seconds` fails if its REST catalog then throttles one request](writes-overdue-create-fails-at-one-throttle.md)
 - **Open:** [On a REST catalog without idempotency keys, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)
 - **Open:** [A write that is taken over as it commits, and then fails, leaves its files for an hour or two, and after a denial its table's private name too](writes-private-name-awaits-a-lease.md)
 - **Open:** [In SeaweedFS's catalog, `DROP SCHEMA ... CASCADE` fails a query that is still reading one of its tables after 45 s](writes-seaweedfs-cascade-and-a-reader.md)
@@ -755,6 +767,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [An aggregate of a correlated subquery failed the query though nothing read it](sql-unread-aggregate-fails-a-subquery.md)
 - [A column that nothing reads failed a correlated aggregate](sql-unused-column-fails-a-correlated-aggregate.md)
 - [A window over the elements of an `unnest` in the same `SELECT` was refused](sql-window-over-elements.md)
+- [A `CASE` of times in several zones failed for a row that a sorted `LIMIT` drops](sql-zoned-choice-fails-for-a-dropped-row.md)
 - [Four kinds of Iceberg table that Spark or PyIceberg wrote failed with `CORRUPT_FILE`](tables-20-valid-tables-called-corrupt.md)
 - [Parquet's `ENUM` was `varbinary`](tables-21-enum-is-bytes.md)
 - [Seven kinds of folder that DuckDB reads were refused](tables-22-readable-folders.md)
@@ -821,6 +834,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Through REST, `CREATE OR REPLACE VIEW` with other columns gives `NOT_SUPPORTED`](writes-guard-refuses-new-columns.md)
 - [Through REST, a `DROP SCHEMA ... CASCADE` within ten minutes of a `COMMIT_UNKNOWN` in that schema can stop half way](writes-held-back-cascade-is-half-made.md)
 - [Through REST, a `CREATE TABLE` that was taken over and failed keeps its schema from being dropped for an hour or two](writes-hidden-table-blocks-a-drop.md)
+- [A replayed `CREATE TABLE` could leave a hidden table that nobody can load, and that held up other statements](writes-hidden-table-without-metadata.md)
 - [Writes do not renew vended credentials that the store refuses](writes-keep-refused-credentials.md)
 - [A file that landed after its write had ended stayed for good, if sweeps failed for long and the collector then changed](writes-late-file-outlasts-failed-sweeps.md)
 - [An expiry fails for good if the storage refuses only its coordinator](writes-local-denial-fails-an-expiry.md)
@@ -833,6 +847,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A write can fail early with `CATALOG_UNAVAILABLE` if its coordinator was paused during the commit](writes-owners-pause-counts-against-the-catalog.md)
 - [An expiry ended with `COMMIT_UNKNOWN` because another table had been denied for a moment](writes-passing-denial-fails-an-expiry.md)
 - [An erased row's partition value stayed in a manifest if another engine had emptied the partition by position deletes](writes-position-deletes-keep-an-erased-partition.md)
+- [A write whose cancel was recorded was made, if its owner had only been slow](writes-recorded-cancel-is-passed-over.md)
 - [`CREATE OR REPLACE` ignored `format_version`](writes-replace-ignores-format-version.md)
 - [After `CREATE OR REPLACE TABLE`, Spark could not set a table's properties](writes-replace-leaves-a-metrics-mode.md)
 - [In version 3, an `UPDATE` of a table with a column `_row_id` wrote files that had the name twice](writes-row-id-twice-in-a-file.md)
