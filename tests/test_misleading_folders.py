@@ -2,6 +2,7 @@
 
 import gzip
 import io
+import os
 import shutil
 import uuid
 from collections.abc import Iterator
@@ -80,6 +81,16 @@ def test_notes_and_unfinished_files_are_still_passed_over(cluster, table):
     assert total(cluster, table) == "CORRUPT_FILE"
 
 
+@pytest.mark.parametrize("partition", ["day=2", "day=2/hour=1", "day=2/more/hour=1", "2024/01"])
+def test_notes_are_a_partition_only_within_the_tree_of_the_parquet_files(cluster, table, partition):
+    write(table / "data/day=1/a.parquet", {"n": [1]})
+    for folder in "metadata", "data/metadata":
+        put(table / folder / partition / "Manifest.json", b"{}")
+    assert total(cluster, table) == 1
+    put(table / "data" / partition / "a.json", b"{}")
+    assert total(cluster, table) == "NOT_SUPPORTED"
+
+
 def part(job: uuid.UUID, n: int, folder: Path) -> Path:
     return write(folder / f"part-{n:05}-{job}-c000.snappy.parquet", {"n": [n]})
 
@@ -120,6 +131,16 @@ def test_an_append_and_the_leftovers_of_a_failed_job_fail_no_query(cluster, tabl
     assert total(cluster, table) == 1
     part(NEW, 2, table / "day=2")
     assert [total(cluster, table) for _ in range(2)] == [3, 3]
+
+
+def test_an_attempt_that_outlives_its_job_fails_no_query(cluster, table):
+    published = part(NEW, 1, table / "day=1")
+    put(success := table / "_SUCCESS", b"")
+    part(NEW, 2, table / "_temporary/0/_temporary/attempt_1/day=1")
+    assert total(cluster, table) == 1
+    # That of an earlier job says nothing of this one.
+    os.utime(success, (published.stat().st_mtime - 60,) * 2)
+    assert total(cluster, table) == "SNAPSHOT_GONE"
 
 
 def test_a_view_that_has_a_partition_as_a_number_outlasts_a_leading_zero(cluster, table):

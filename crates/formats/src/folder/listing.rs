@@ -1,6 +1,6 @@
 //! Which of the files in a folder are the table's data.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, other_format, unsupported};
@@ -75,7 +75,7 @@ pub struct Listing {
 /// A file is data unless it is known not to be. If it then is not Parquet, reading its footer fails and names it.
 pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) -> Result<Listing> {
     let (mut files, mut marks, mut other_file) = (Vec::new(), Vec::new(), None);
-    let (mut doubtful, mut staged) = (Vec::new(), Vec::new());
+    let (mut doubtful, mut staged, mut successes) = (Vec::new(), Vec::new(), HashMap::new());
     let markers = markers(&objects);
     let partition_levels =
         partition_levels(objects.iter().filter(|it| it.size > 0).map(|it| path_within(location, it)));
@@ -91,6 +91,10 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) ->
         }
         if job_of_mark(name).is_some() {
             marks.push(location.at(object.location.clone()));
+        }
+        if name == "_SUCCESS" {
+            let folder = format!("{location}/{}", folder_of(relative));
+            successes.insert(folder, object.last_modified.timestamp_millis());
         }
         if relative.is_empty() || name.starts_with(['.', '_']) {
             continue;
@@ -109,8 +113,8 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) ->
             return Err(other_format(url, &compressed.unwrap_or(extension).to_uppercase()));
         } else if IGNORED_EXTENSIONS.contains(&extension) && (strays == Strays::PassedOver || extension == "_copying_")
         {
-            if DOUBTFUL_EXTENSIONS.contains(&extension) && object.size > 0 && is_partition(folders) {
-                doubtful.push(url.clone());
+            if DOUBTFUL_EXTENSIONS.contains(&extension) && object.size > 0 {
+                doubtful.extend(root_of_partitions(&url, folders).map(|root| (url.clone(), root)));
             }
             other_file = Some(url);
         } else if follows_parquet
@@ -128,23 +132,28 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) ->
         return Err(unsupported(format!("{location} holds no Parquet files, only others such as {other}")));
     }
     files.sort_by(|a, b| a.url.cmp(&b.url));
-    let is_alone = |other: &&String| within(&files, folder_of(other)).is_empty();
-    if let Some(other) = doubtful.iter().filter(is_alone).min() {
+    // Partitions without any Parquet file among them, as in `metadata/day=1` beside `data/day=1`, are not the table's.
+    let is_alone = |(other, root): &&(String, String)| {
+        within(&files, folder_of(other)).is_empty() && !within(&files, root).is_empty()
+    };
+    if let Some((other, _)) = doubtful.iter().filter(is_alone).min() {
         return Err(unsupported(format!(
             "the partition {} holds no Parquet files, only others such as {other}, and no other format is supported; \
              start their names with _ to have them passed over",
             folder_of(other)
         )));
     }
+    staged.iter_mut().for_each(|it| it.note_success(&successes));
     Ok(Listing { files, marks, staged })
 }
 
-/// Whether a folder, given by its path within the table, is named like `day=1` or `2024/01/02`.
-fn is_partition(folders: &str) -> bool {
-    folders
-        .rsplit('/')
-        .next()
-        .is_some_and(|name| name.contains('=') || name.starts_with(|it: char| it.is_ascii_digit()))
+/// If a file's folder is named like `day=1` or `2024/01/02`: the URL of the folder above the first of such a name on its
+/// path, with its last slash. `folders` is that path within the table.
+fn root_of_partitions(url: &str, folders: &str) -> Option<String> {
+    let is_partition = |name: &str| name.contains('=') || name.starts_with(|it: char| it.is_ascii_digit());
+    folders.rsplit('/').next().filter(|name| is_partition(name))?;
+    let levels = folders.split('/').skip_while(|name| !is_partition(name)).count();
+    Some(format!("{}/", url.rsplitn(levels + 2, '/').last()?))
 }
 
 /// With its last slash.

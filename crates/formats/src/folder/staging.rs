@@ -8,12 +8,12 @@
 //! t/_temporary/0/task_1/day=1/part-00001-UUID.parquet  staged, so day=1 lacks rows
 //! ```
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::Result;
-use holdfast_tables::file::PinnedFile;
+use holdfast_tables::file::{PinnedFile, Version};
 use itertools::Itertools;
 
 use super::listing::within;
@@ -27,6 +27,8 @@ pub struct Staged {
     target: String,
     /// Whether its task has ended. A job may publish the files of each task as that ends, over hours.
     is_finished: bool,
+    /// When a job last ended by writing `_SUCCESS` to the output, in milliseconds.
+    succeeded_at: Option<i64>,
 }
 
 impl Staged {
@@ -42,8 +44,14 @@ impl Staged {
             target: format!("{output}{}", kept.map(|(_, name)| name).join("/")),
             staging_folder: format!("{output}{}", below[0]),
             is_finished: !below.iter().any(|name| name.starts_with("attempt_")),
+            succeeded_at: None,
             output,
         })
+    }
+
+    /// `successes` has the time of each `_SUCCESS`, by the URL of its folder.
+    pub(super) fn note_success(&mut self, successes: &HashMap<String, i64>) {
+        self.succeeded_at = successes.get(&self.output).copied();
     }
 }
 
@@ -64,9 +72,12 @@ pub fn check(staged: &[Staged], files: &[PinnedFile], may_have_lost_files: impl 
             staged.iter().filter(|it| is_wanted(it) && !is_published(it)).filter_map(|it| job_of(&it.target)).collect()
         };
         let (committing, writing) = (jobs(|it| it.is_finished), jobs(|_| true));
+        // An attempt can outlive its job. A `_SUCCESS` that is older than a published file is an earlier job's.
+        let precedes_success = |file: &PinnedFile| matches!((&file.version, staged[0].succeeded_at), (Version::ETag(_, written), Some(end)) if *written <= end);
+        let has_ended = !published.is_empty() && published.iter().all(precedes_success);
         let mut owners = published.iter().map(|file| job_of(&file.url).unwrap_or_default());
         if owners.clone().any(|job| committing.contains(job))
-            || owners.all(|job| writing.contains(job)) && may_have_lost_files(output)
+            || owners.all(|job| writing.contains(job)) && !has_ended && may_have_lost_files(output)
         {
             let staging_folder = &staged[0].staging_folder;
             let message = format!(
