@@ -131,7 +131,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [On a REST catalog without idempotency keys, a `RENAME` or `DROP` that arrives late or twice can move the next table of that name](writes-07-late-rename.md)
 - **Open:** [On a REST catalog without idempotency keys, a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that arrives late or twice can undo a later statement](writes-33-late-views-and-schemas.md)
 - **Open:** [After a restart of every coordinator, cancelling a write gives `COMMIT_UNKNOWN` if its table's folder has been deleted](writes-cancel-after-a-restart.md)
-- **Open:** [A `RENAME` or `DROP SCHEMA` that was made fails, if a REST catalog loses its idempotency keys before it has answered](writes-catalog-forgets-its-keys.md)
 - **Open:** [A clone of a cluster that was started without `holdfast adopt` can call a write cancelled or failed that the original makes](writes-clone-gives-another-outcome.md)
 - **Open:** [On a REST catalog without idempotency keys, a `RENAME` or `DROP SCHEMA` that races another engine can be `complete` though it did not make its change](writes-complete-for-anothers-change.md)
 - **Open:** [In a cluster without a warehouse, a `DROP` through REST that a restored backup lacks is made again if it is sent again](writes-forgotten-drop-is-made-again.md)
@@ -163,6 +162,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Python's `attach` called its error `retryable`, though the query was a write that could commit](writes-attach-invites-a-second-run.md)
 - [After a restore, an `INSERT` that the backup lacked ran twice if it was sent again under its id](writes-backup-forgets-an-id.md)
 - [After a ledger and its store were restored together, a write that was committed since could be cancelled, though its rows stayed](writes-cancelled-in-a-restored-ledger.md)
+- [A `RENAME` or `DROP SCHEMA` that was made fails, if a REST catalog loses its idempotency keys before it has answered](writes-catalog-forgets-its-keys.md)
 - [Ctrl-C with `--detach` left a write to take effect unnamed, and between two statements it was ignored](writes-ctrl-c-is-lost.md)
 - [Through REST a 403 for a view was taken for its absence, so `DROP VIEW IF EXISTS` was complete and dropped nothing](writes-denied-view-counts-as-gone.md)
 - [After `--tombstone-days` was raised, a new write under a freed id was `complete` and wrote nothing](writes-freed-id-passes-for-a-repeat.md)
@@ -573,7 +573,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [On a REST catalog without idempotency keys, a `RENAME` that ends with `COMMIT_UNKNOWN` can keep dbt from building its model for ten minutes](writes-lost-rename-holds-back-its-source.md)
 - **Open:** [`optimize` fails with `COMMIT_CONFLICT` if a `MERGE`, `UPDATE` or `DELETE` changes one of its files meanwhile](writes-optimize-beside-merge.md)
 - **Open:** [A `CREATE` that has waited for `--stall-seconds` fails if its REST catalog then throttles one request](writes-overdue-create-fails-at-one-throttle.md)
-- **Open:** [On a REST catalog without idempotency keys, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)
+- **Open:** [On a REST catalog, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)
 - **Open:** [A write that is taken over as it commits, and then fails, leaves its files for an hour or two, and after a denial its table's private name too](writes-private-name-awaits-a-lease.md)
 - **Open:** [In SeaweedFS's catalog, `DROP SCHEMA ... CASCADE` fails a query that is still reading one of its tables after 45 s](writes-seaweedfs-cascade-and-a-reader.md)
 - **Open:** [A REST table that its server cannot load, as after its folder was deleted, cannot be dropped](writes-unloadable-table-cannot-be-dropped.md)
@@ -771,6 +771,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Four kinds of Iceberg table that Spark or PyIceberg wrote failed with `CORRUPT_FILE`](tables-20-valid-tables-called-corrupt.md)
 - [Parquet's `ENUM` was `varbinary`](tables-21-enum-is-bytes.md)
 - [Seven kinds of folder that DuckDB reads were refused](tables-22-readable-folders.md)
+- [A folder that one Spark job had written gave `SNAPSHOT_GONE` for good, if an attempt had left a file behind](tables-attempt-outlives-its-job.md)
 - [After a `chmod` or a backup by hard links, queries of an Iceberg table on a disk failed with `SNAPSHOT_GONE`](tables-chmod-fails-later-queries.md)
 - [A table of version 3 failed with `CORRUPT_FILE` once DuckDB had deleted twice from one file](tables-duckdb-counts-replaced-vectors.md)
 - [A table of version 3 from which DuckDB had deleted twice failed with `CORRUPT_FILE` once it had some 70 manifests](tables-duckdbs-long-lists.md)
@@ -787,6 +788,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [An equality delete on a field of a struct was refused](tables-nested-equality-keys.md)
 - [One text that was not UTF-8 failed a whole `GROUP BY` or join on its column](tables-one-bad-byte-fails-a-grouping.md)
 - [A sound file was called corrupt if a NULL element of a list or map had a required struct in it](tables-required-struct-in-a-null-element.md)
+- [A folder was refused for a side folder of notes that is named like a partition](tables-side-folder-named-like-a-partition.md)
 - [A slow catalog was taken for one that is down](tables-slow-catalog-taken-for-down.md)
 - [A version 1 table is called corrupt if any snapshot names its manifests without a list](tables-snapshot-without-a-manifest-list.md)
 - [Grouping by a sound part of a text was refused if another part of it was not UTF-8](tables-sound-part-of-a-text-is-refused.md)

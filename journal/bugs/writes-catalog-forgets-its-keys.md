@@ -1,5 +1,5 @@
 # A `RENAME` or `DROP SCHEMA` that was made fails, if a REST catalog loses its idempotency keys before it has answered
-Kind: outcome. State: open.
+Kind: outcome. State: fixed.
 
 **Found by** an independent test of idempotency keys.
 
@@ -8,8 +8,9 @@ A `DROP SCHEMA` gets `SCHEMA_NOT_FOUND` in the same way. An `INSERT` is told rig
 
 **Cause.** The request is repeated under its key, and a refusal counts as proof that no copy was carried out. It takes a server that announces a lifetime and does not keep it. Apache's 1.11 has its keys in memory, and its test server does not announce them.
 
-**Fix.** None yet. The requests and answers are the same as when another engine has made the rename first, where the failure is true. Ending both with `COMMIT_UNKNOWN` would be safe on any server, and would give up a certain outcome on those that keep their word.
+**Fix.** The log notes that a key was repeated. If the repeat is refused, and the table has left its name or the schema is gone, the statement ends with `COMMIT_UNKNOWN`. The refusal of a first copy is still a certain failure.
+To end with `complete`, as without keys, [would be false where another engine has made the change](writes-complete-for-anothers-change.md).
 
-**Workaround.** Let a server announce `idempotency-key-lifetime` only if it keeps its keys over a restart.
+**Cost.** The requests and answers are the same as when the request was lost and another engine came first. That ends with `COMMIT_UNKNOWN` too, [also on a server that keeps its word](writes-overtaken-rename-is-unknown.md).
 
-**Test.** `tests/known_issues/test_forgotten_keys.py`
+**Test.** `tests/faults/test_idempotency_keys.py::test_what_was_made_before_the_catalog_lost_its_keys_does_not_fail`

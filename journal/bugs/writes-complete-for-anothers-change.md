@@ -15,11 +15,11 @@ answer would have to end with `COMMIT_UNKNOWN`, though the change is there.
 
 **Cost.** A rename whose table another engine drops or renames before Holdfast has looked ends with `COMMIT_UNKNOWN`.
 
-**With idempotency keys.** Fixed: the request is repeated, and a refusal of its [key](../idempotency-keys.md) proves that the change is another's. If the catalog has answered with a 500, or no repeat gets its answer, only the looks are left.
+**With idempotency keys.** Fixed: the request is repeated, and after a refusal of its [key](../idempotency-keys.md) the statement ends with `COMMIT_UNKNOWN`. If the catalog has answered with a 500, or no repeat gets its answer, only the looks are left.
 
 **Workaround.** Use a server with idempotency keys. Otherwise, let only one engine at a time rename or drop a given table or schema.
 
 **Test.** `tests/known_issues/test_rest_protocol.py::test_a_rename_that_another_engine_made_is_not_complete_too`. For what is fixed:
 `tests/faults/test_late_requests.py::test_a_rename_that_moved_another_table_is_not_complete`. With keys:
 `tests/faults/test_idempotency_keys.py::test_a_peer_learns_from_the_key_of_a_dead_owner_who_has_made_a_rename` and
-`tests/faults/test_idempotency_keys.py::test_a_lost_rename_that_another_engine_overtakes_fails_for_good`
+`tests/faults/test_idempotency_keys.py::test_a_lost_rename_that_another_engine_overtakes_is_not_complete_and_never_made`

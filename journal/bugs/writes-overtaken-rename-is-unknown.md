@@ -1,4 +1,4 @@
-# On a REST catalog without idempotency keys, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile
+# On a REST catalog, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile
 Kind: promise. State: open.
 
 **Showed.** Its request was lost, or it was taken over. Promise 4 has `TABLE_NOT_FOUND` for it. No row is touched, and nothing untrue is said.
@@ -12,9 +12,9 @@ fails must never take effect, and [its request cannot be shut out](writes-07-lat
 
 **Found by** the recorded check.
 
-**With idempotency keys.** Fixed: a refusal of the request's [key](../idempotency-keys.md) proves that it was not made, and stops its copies. It is not repeated while another table has the old name and the new one is free, since it would move that.
+**With idempotency keys.** A refusal of the request's [key](../idempotency-keys.md) stops its copies. It does not prove that none was made, as [the catalog may have lost its keys](writes-catalog-forgets-its-keys.md). It is not repeated while another table has the old name and the new one is free, since it would move that.
 
-**Workaround.** Use a server with idempotency keys.
+**Workaround.** Let only one engine at a time rename or drop a given table.
 
 **Test.** `tests/known_issues/test_writes.py::test_a_rename_that_is_overtaken_while_in_doubt_finds_no_table`. With keys:
-`tests/faults/test_idempotency_keys.py::test_a_lost_rename_that_another_engine_overtakes_fails_for_good`
+`tests/faults/test_idempotency_keys.py::test_a_lost_rename_that_another_engine_overtakes_is_not_complete_and_never_made`

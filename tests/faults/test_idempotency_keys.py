@@ -106,7 +106,7 @@ def test_an_unanswered_rename_is_complete_and_its_late_copy_moves_nothing(arrive
     assert lake.contents() == {"t": [2]}
 
 
-@pytest.mark.parametrize(("arrives", "ending"), [(True, "complete"), (False, "TABLE_NOT_FOUND")])
+@pytest.mark.parametrize(("arrives", "ending"), [(True, "complete"), (False, "COMMIT_UNKNOWN")])
 def test_a_peer_learns_from_the_key_of_a_dead_owner_who_has_made_a_rename(arrives, ending, mortal):
     def kill(request: Request) -> None:
         wait_until(lambda: queries, "the query's id")
@@ -212,10 +212,10 @@ def test_a_rename_that_a_gateway_repeats_and_others_undo_is_neither_failed_nor_m
 
 
 @pytest.mark.parametrize("to", ["u", "elsewhere"])
-def test_a_lost_rename_that_another_engine_overtakes_fails_for_good(to, lake):
+def test_a_lost_rename_that_another_engine_overtakes_is_not_complete_and_never_made(to, lake):
     lake.direct(table(1))
     late = lake.keep(RENAME, lambda: move(lake, "t", to))
-    assert lake.run(RENAME_T) == "TABLE_NOT_FOUND"
+    assert lake.run(RENAME_T) == "COMMIT_UNKNOWN"
     move(lake, to, "t"), late[0].forward()
     assert lake.contents() == {"t": [1]}
 
@@ -228,12 +228,38 @@ def test_after_a_restart_of_every_coordinator_it_is_not_complete_either(mortal, 
     assert mortal.ending(query) in ("TABLE_NOT_FOUND", "COMMIT_UNKNOWN")
 
 
-@pytest.mark.parametrize(("verb", "ending"), [("CREATE", "ALREADY_EXISTS"), ("DROP", "SCHEMA_NOT_FOUND")])
+@pytest.mark.parametrize(("verb", "ending"), [("CREATE", "ALREADY_EXISTS"), ("DROP", "COMMIT_UNKNOWN")])
 def test_so_does_a_lost_request_for_a_schema(verb, ending, lake):
     schema = f"{lake.schema}_new" if verb == "CREATE" else lake.schema
     rival = lake.other.create_namespace if verb == "CREATE" else lake.other.drop_namespace
     lake.keep(f"{CHANGE}.*{schema}", lambda: rival(schema))
     assert lake.run(f"{verb} SCHEMA {schema}") == ending
+
+
+def test_the_refusal_of_a_first_copy_is_a_certain_failure(lake):
+    lake.direct(table(1))
+    lake.gateway.on(RENAME, lambda request: move(lake, "t", "u") or request.forward())
+    assert lake.run(RENAME_T) == "TABLE_NOT_FOUND"
+    lake.other.create_namespace(schema := f"{lake.schema}_new")
+    lake.gateway.on(f"{CHANGE}.*{schema}", lambda request: lake.other.drop_namespace(schema) or request.forward())
+    assert lake.run(f"DROP SCHEMA {schema}") == "SCHEMA_NOT_FOUND"
+
+
+def test_what_was_made_before_the_catalog_lost_its_keys_does_not_fail(tmp_path):
+    def restart() -> None:
+        server.process.kill(), server.start()
+
+    with (
+        IcebergRest(tmp_path / "server", with_keys=True) as server,
+        lake_cluster(tmp_path / "cluster", server.url, key_lifetime=LIFETIME) as own,
+    ):
+        lake = Lake(*own, server.pyiceberg())
+        lake.direct(table(1))
+        lake.lose_answer(RENAME, restart)
+        assert (lake.run(RENAME_T), lake.contents()) == ("COMMIT_UNKNOWN", {"u": [1]})
+        lake.other.create_namespace(schema := f"{lake.schema}_new")
+        lake.lose_answer(f"{CHANGE}.*{schema}", restart)
+        assert (lake.run(f"DROP SCHEMA {schema}"), lake.other.namespace_exists(schema)) == ("COMMIT_UNKNOWN", False)
 
 
 def test_a_rename_is_not_repeated_while_it_would_move_another_table(mortal):

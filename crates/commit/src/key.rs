@@ -30,8 +30,12 @@ pub struct LoggedKey {
     /// Whether the catalog has failed at a copy. It records no such answer, though it may have made the change, so a later
     /// refusal proves nothing.
     pub has_failed: bool,
-    /// Whether the catalog has refused the key, which proves that no copy was carried out.
+    /// Whether the catalog has refused the key, so that no copy is on its way any more.
     pub is_refused: bool,
+    /// Whether an unanswered copy came before that refusal. A catalog that has lost its keys, as in a restart, refuses a
+    /// repeat for the very change that the first copy has made.
+    #[serde(default)]
+    pub is_repeated: bool,
 }
 
 /// What a catalog says now of the keys that it keeps.
@@ -80,6 +84,7 @@ impl Committer<'_> {
             drawn_at: clock.now,
             has_failed: false,
             is_refused: false,
+            is_repeated: false,
         });
         Ok(key)
     }
@@ -100,9 +105,14 @@ impl Committer<'_> {
         Ok(())
     }
 
-    /// Whether the catalog has proved that the request with the logged key was never carried out.
+    /// Whether the catalog has refused the request with the logged key.
     pub(crate) fn is_key_refused(&self) -> bool {
         self.note.key.as_ref().is_some_and(|it| it.is_refused)
+    }
+
+    /// Whether that refusal was of a [repeat](LoggedKey::is_repeated), and so may follow a success.
+    pub(crate) fn is_repeat_refused(&self) -> bool {
+        self.note.key.as_ref().is_some_and(|it| it.is_refused && it.is_repeated)
     }
 
     /// Sends a request that may be repeated freely, under the key of an earlier try's copy if that is unanswered.

@@ -89,6 +89,10 @@ impl Committer<'_> {
                 (false, _) => self.unknown("it has the new name, but the catalog does not say by whose request"),
             });
         }
+        // It may have had the new name before somebody moved or dropped it.
+        if self.is_repeat_refused() {
+            return Ok(self.made_by_another(Problem::Missing(kind)));
+        }
         if !may_be_made && !self.may_be_restored() && !self.note.may_be_repeated {
             return Ok(missing.into());
         }

@@ -43,6 +43,9 @@ impl Committer<'_> {
         }
         self.next_step();
         self.has_repeated = true;
+        if let Some(logged) = &mut self.note.key {
+            logged.is_repeated = true;
+        }
         self.port.call(Call::CheckOwner).await?;
         let sent = self.send_unchecked(request.clone(), key).await;
         self.note_answer_to_key(&request).await?;
@@ -63,12 +66,15 @@ impl Committer<'_> {
         }
     }
 
-    /// The verdict for a change that is there, though the catalog has refused the request's key.
+    /// The verdict for a change that is or may have been there, though the catalog has refused the request's key.
     pub(crate) fn made_by_another(&self, problem: Problem) -> Settled {
-        match self.may_be_restored() && !self.statement.is_lenient {
-            true => self.unknown("its request was refused, but the ledger may have forgotten another"),
-            false => self.overtaken(problem).into(),
+        if self.statement.is_lenient || !(self.may_be_restored() || self.is_repeat_refused()) {
+            return self.overtaken(problem).into();
         }
+        self.unknown(match self.is_repeat_refused() {
+            true => "a repeat of its request was refused, but the catalog may have forgotten the unanswered first copy",
+            false => "its request was refused, but the ledger may have forgotten another",
+        })
     }
 
     /// Takes the next step after a look has shown that the change is not made. `next` is the request, or else the
