@@ -44,7 +44,7 @@ The age is checked before a repeat, and again after a refusal, in case the coord
 Of the 44 tests that came with the keys, 38 fail on `e79e07d1`. The other six check that nothing is repeated or believed where it must not be.
 
 Half of the simulator's catalogs now have keys, and some forget them at a takeover. While one keeps them, the checker excuses neither a replay of an answered request, nor a second copy's refusal, nor success for a rival's change.
-No promise broke in 5,000 seeds, nor in 2,000 with restores. Without the check of a key's age, 9 of 4,000 seeds break one.
+No promise broke in 5,000 seeds, nor in 2,000 with restores. Without the check of a key's age, 9 of 4,000 seeds broke one, and 5 do since a refused repeat is no longer believed.
 
 The checker at first allowed no `COMMIT_UNKNOWN` at all on such a catalog without a rival or a denial. That was wrong: in one seed a gateway replayed a `DROP SCHEMA` that had been throttled. A throttled request is not in doubt, and its key is
 not recorded. It keeps its key for the next attempt, but nobody asks about a schema that is gone.
