@@ -13,7 +13,7 @@ SABOTAGE := --release --target-dir target/sabotage --features holdfast/sabotage,
 	--config .cargo/sabotage.toml
 SWEEPS := ten_thousand_seeds the_promises_hold_when manifest::tests::damage joins_of_every_type windows::frames_of
 
-.PHONY: build dist check quick demo docs engine-version wheel install prepare lint test libraries release sabotage \
+.PHONY: build dist check quick demo docs engine-version wheel install prepare lint test passes libraries release sabotage \
 	test-rust test-python test-assertions test-reuse test-check
 
 build:
@@ -46,14 +46,16 @@ wheel: dist
 	python3 -m pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir dist ./python
 	@ls dist/*.whl
 
-# First all that builds or downloads, side by side, and then the passes of pytest. Rust's tests go with the builds, as their
-# hundreds of threads would starve the nodes of fault tests. The independent check needs an idle machine.
+# The independent check comes last, since it needs an idle machine.
 test:
 	rm -f .cache/times/parts.txt
-	scripts/timed all-builds $(MAKE) --jobs --output-sync=target prepare lint release test-rust
-	scripts/timed all-passes $(MAKE) --jobs --keep-going --output-sync=target test-python test-assertions test-reuse
+	scripts/timed before-check $(MAKE) --jobs --output-sync=target lint test-rust passes
 	$(MAKE) test-check
 	@cat .cache/times/parts.txt
+
+# The passes of pytest run at once.
+passes: prepare release sabotage
+	scripts/timed passes $(MAKE) --keep-going --old-file=release --old-file=sabotage test-python test-assertions test-reuse
 
 # After a change to what nodes must agree on. A test says when.
 engine-version:
@@ -68,8 +70,8 @@ prepare: install
 # In the dev profile, whose folder has a lock of its own, so that it can run beside a release build.
 lint: install $(CARGO_DENY)
 	$(CARGO) fmt --all --check
-	scripts/timed clippy nice $(CARGO) clippy --workspace --all-targets --all-features -- --deny warnings
-	RUSTDOCFLAGS="--deny warnings" scripts/timed rustdoc nice $(CARGO) doc --workspace --all-features --no-deps --document-private-items
+	scripts/timed clippy $(CARGO) clippy --workspace --all-targets --all-features -- --deny warnings
+	RUSTDOCFLAGS="--deny warnings" scripts/timed rustdoc $(CARGO) doc --workspace --all-features --no-deps --document-private-items
 	$(CARGO_DENY) check licenses sources
 	$(VENV)/ruff format --check
 	$(VENV)/ruff check
@@ -89,6 +91,7 @@ sabotage: libraries
 	scripts/timed sabotage $(CARGO) build $(SABOTAGE) --workspace --bin holdfast --tests
 
 # The contract tests of the ledger and the store run against etcd and S3 too when they find them.
+# These tests have the lowest priority, as their hundreds of threads would starve the nodes of fault tests.
 test-rust: install sabotage
 	CARGO=$(CARGO) scripts/timed rust $(ISOLATED) scripts/services nice -n 19 scripts/rust-tests $(SABOTAGE)
 	nice $(CARGO) test $(SABOTAGE) --workspace --doc --quiet
