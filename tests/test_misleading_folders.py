@@ -82,12 +82,13 @@ def test_notes_and_unfinished_files_are_still_passed_over(cluster, table):
 
 
 @pytest.mark.parametrize("partition", ["day=2", "day=2/hour=1", "day=2/more/hour=1", "2024/01"])
-def test_notes_are_a_partition_only_within_the_tree_of_the_parquet_files(cluster, table, partition):
+@pytest.mark.parametrize("tree", ["data", "eu"])
+def test_notes_are_no_partition_only_below_metadata(cluster, table, tree, partition):
     write(table / "data/day=1/a.parquet", {"n": [1]})
     for folder in "metadata", "data/metadata":
         put(table / folder / partition / "Manifest.json", b"{}")
     assert total(cluster, table) == 1
-    put(table / "data" / partition / "a.json", b"{}")
+    put(table / tree / partition / "a.json", b"{}")
     assert total(cluster, table) == "NOT_SUPPORTED"
 
 

@@ -7,6 +7,7 @@ Kind: promise. State: fixed.
 
 **Cause.** Any folder with a partition's name, and only JSON or text in it, counted as a partition in another format.
 
-**Fix.** It counts only if there is a Parquet file below the folder at which its partitions begin (`formats/folder/listing.rs`). So `day=2/a.json` beside `day=1/a.parquet` is still refused, at any depth.
+**Fix.** A folder below `metadata` is no partition (`formats/folder/listing.rs`). The first fix passed over every tree without a Parquet file, and so left `eu/day=1/a.json` out of a total beside `us/day=1/a.parquet`.
+Only the name tells those apart, so a side folder of another name is refused, with the remedy.
 
-**Test.** `tests/test_misleading_folders.py::test_notes_are_a_partition_only_within_the_tree_of_the_parquet_files`
+**Test.** `tests/test_misleading_folders.py::test_notes_are_no_partition_only_below_metadata`

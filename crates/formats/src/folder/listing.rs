@@ -113,8 +113,8 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) ->
             return Err(other_format(url, &compressed.unwrap_or(extension).to_uppercase()));
         } else if IGNORED_EXTENSIONS.contains(&extension) && (strays == Strays::PassedOver || extension == "_copying_")
         {
-            if DOUBTFUL_EXTENSIONS.contains(&extension) && object.size > 0 {
-                doubtful.extend(root_of_partitions(&url, folders).map(|root| (url.clone(), root)));
+            if DOUBTFUL_EXTENSIONS.contains(&extension) && object.size > 0 && is_partition(folders) {
+                doubtful.push(url.clone());
             }
             other_file = Some(url);
         } else if follows_parquet
@@ -132,11 +132,8 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) ->
         return Err(unsupported(format!("{location} holds no Parquet files, only others such as {other}")));
     }
     files.sort_by(|a, b| a.url.cmp(&b.url));
-    // Partitions without any Parquet file among them, as in `metadata/day=1` beside `data/day=1`, are not the table's.
-    let is_alone = |(other, root): &&(String, String)| {
-        within(&files, folder_of(other)).is_empty() && !within(&files, root).is_empty()
-    };
-    if let Some((other, _)) = doubtful.iter().filter(is_alone).min() {
+    let is_alone = |other: &&String| within(&files, folder_of(other)).is_empty();
+    if let Some(other) = doubtful.iter().filter(is_alone).min() {
         return Err(unsupported(format!(
             "the partition {} holds no Parquet files, only others such as {other}, and no other format is supported; \
              start their names with _ to have them passed over",
@@ -147,13 +144,12 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) ->
     Ok(Listing { files, marks, staged })
 }
 
-/// If a file's folder is named like `day=1` or `2024/01/02`: the URL of the folder above the first of such a name on its
-/// path, with its last slash. `folders` is that path within the table.
-fn root_of_partitions(url: &str, folders: &str) -> Option<String> {
-    let is_partition = |name: &str| name.contains('=') || name.starts_with(|it: char| it.is_ascii_digit());
-    folders.rsplit('/').next().filter(|name| is_partition(name))?;
-    let levels = folders.split('/').skip_while(|name| !is_partition(name)).count();
-    Some(format!("{}/", url.rsplitn(levels + 2, '/').last()?))
+/// Whether a folder, given by its path within the table, is named like `day=1` or `2024/01/02`. Exports such as AWS's bills
+/// describe each partition in a like folder below `metadata`, which is none.
+fn is_partition(folders: &str) -> bool {
+    let name = folders.rsplit('/').next().unwrap_or_default();
+    (name.contains('=') || name.starts_with(|it: char| it.is_ascii_digit()))
+        && !folders.split('/').any(|folder| folder == "metadata")
 }
 
 /// With its last slash.
