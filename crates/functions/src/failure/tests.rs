@@ -106,6 +106,7 @@ fn operations(args: &[Typed], context: &Context) -> Vec<Result<Typed>> {
         made.extend(matches!(a.ty, Type::Row(_)).then(|| crate::nested::field(a.clone(), 1)));
         made.push(Ok(ops::from_bits(ops::to_bits(a.clone()), a.ty.clone())));
         let flag = ops::is_null(a.clone());
+        made.push(Ok(crate::nested::row(vec![a.clone(), flag.clone()])));
         if a.ty.is_float() {
             made.extend(["$nan_first", "$nan_last"].map(|name| private(name, &[a], a.ty.clone())));
             made.extend([
