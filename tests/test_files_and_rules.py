@@ -166,6 +166,8 @@ def test_a_folder_stays_under_the_rule_for_a_servers_table_that_was_renamed(star
     # One that has never seen the table under its old name.
     first = scene.cluster.coordinators[0]
     scene.cluster.add_coordinator()
+    # The worker learns of it from the first.
+    scene.cluster.wait_ready(token=scene.tokens["root"])
     first.kill()
     scene.clients["bob"] = scene.cluster.client(token=scene.tokens["bob"], patience=20)
     assert scene.bob("TABLE raw") == DENIED

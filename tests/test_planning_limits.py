@@ -13,6 +13,7 @@ from harness.known_issues import Submission, happens, is_computing, outcome
 from harness.services.s3 import s3_env
 from harness.services.trap import Trap
 from harness.system.process import starved_seconds
+from harness.system.wire import Connections
 from harness.tables.iceberg import NAMESPACE, commit_files, folder_catalog
 
 # What docs/security.md gives a statement's planning.
@@ -264,5 +265,6 @@ def test_joins_do_not_add_up_more_columns_than_can_be_planned(cluster):
         wide = f"SELECT {', '.join('*' * 125)} FROM (SELECT {', '.join('*' * 128)} FROM range(1))"
         return f"WITH t AS ({wide}) SELECT 1 FROM " + ", ".join(f"t t{n}" for n in range(times))
 
-    answer = cluster.client().request("PUT", "/v1/queries/q", {"sql": joined(4)})
+    # Binding so many columns takes seconds, which on a busy machine is longer than a client waits for one answer.
+    answer = Connections().request("PUT", cluster.urls()[0], "/v1/queries/q", {"sql": joined(4)}, timeout=120)
     assert "a join of more than" in answer.json()["error"]["message"]
