@@ -225,11 +225,12 @@ def test_up_shrinks_though_its_workers_take_notices_only_from_admins(tmp_path):
     digest = hashlib.sha256(b"secret").hexdigest()
     (users := tmp_path / "users.toml").write_text(f'[[user]]\nname = "ann"\ntoken_sha256 = "{digest}"\n')
     endless = "SELECT sum(a * b % 7) FROM generate_series(1, 1000000) x(a), generate_series(1, 1000000) y(b)"
-    sizes = {"coordinators": 1, "workers": 1, "max_workers": 2, "worker_cores": 1}
+    # Any query asks for a first worker. A second is wanted only if that one gets most of a core of this machine.
+    sizes = {"coordinators": 1, "workers": 0, "max_workers": 1, "worker_cores": 1}
     with Up(tmp_path, users=users, shrink_after_seconds=1, **sizes) as up:
         client = up.client(token="secret")
         queries = [client.submit(endless)["id"] for _ in range(3)]
-        wait_until(lambda: len(up.nodes("worker")) == 2, "it to grow")
+        wait_until(lambda: len(up.nodes("worker")) == 1, "it to grow")
         for query in queries:
             client.cancel(query)
-        wait_until(lambda: len(up.nodes("worker")) == 1, "it to shrink")
+        wait_until(lambda: len(up.nodes("worker")) == 0, "it to shrink")
