@@ -96,6 +96,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Scale, as measured until version 0.2](scale-until-0.2.md)
 - [What real machines showed](real-machines.md)
 - [Where the time goes on 2,500 workers](where-the-time-goes.md)
+- [Three known slow-downs, and what the fixes beside them cost](known-slow-downs.md)
 - [Where the speed-up went](speed-up.md)
 - [A backlog at etcd must not feed itself](ledger-overload.md)
 - [A statement has a thread only while it computes](planning-in-steps.md)

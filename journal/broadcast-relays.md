@@ -21,7 +21,7 @@ to them a piece came from its holder, or the holder failed.
 
 ## Numbers
 160 million facts joined to 3 MB, on workers of one slot with links of 50 MB/s. The median of three runs, once, on a machine with a load of 300 to 460.
-The new build was unoptimized, so its tasks took six times the CPU, which hides part of any slope.
+The new build was unoptimized, so its tasks took six times the CPU, which hides part of any slope. [Release builds on 200 workers](known-slow-downs.md#the-broadcast) were timed later.
 
 | | 25 workers | 100 workers | ratio |
 |---|---:|---:|---:|
