@@ -38,3 +38,26 @@ then pass without them.
 | Both release builds, with the tests' programs | 5.6 min | 48 min |
 | Rust's tests | 1.4 min | 11 min |
 | Python's tests | 3,300 s summed over the tests, for eight processes to share | |
+
+## `make test` side by side
+It had grown to 50 minutes, and the aim was 25. **It takes about 34, and cannot take under 24 on 32 cores unless it does less:** it uses about 760 minutes of CPU.
+The builds are of one clean checkout, with two unoptimized builds beside it. The passes are of a second run, with only Rust's tests and the lints beside them. The sum was not timed in one piece.
+
+| part | wall, min | CPU, min |
+|---|---:|---:|
+| The libraries, once for both builds | 5.5 | 101 |
+| Then the release build; the build for tests | 8.5; 7.4 | 69; 107 |
+| Then the passes of pytest: all tests; with assertions; with reuse | 16.7; 15.2; 14.2 | 237; 67; 46 |
+| Then the independent check | 2.5 | 7 |
+| Beside those: downloads and data; the lints; Rust's tests | 7.4; 14; 13.5 | 8; 38; 84 |
+
+- **Two folders, one set of libraries.** Cargo cannot build only dependencies, so `scripts/libraries` refuses it our own crates, and copies the folder.
+- **Crates that no row passes through are optimized less** in the build for tests. That took it from 147 to 107 minutes of CPU, though the two runs had unlike loads.
+- **Three sessions of pytest, not one.** One would need each module collected twice, under two binaries. Their shares of 18, 3 and 7 processes make them end within three minutes.
+- **Rust's tests start over 500 threads**, and one sweep over frames of windows runs alone for minutes. To wait for them cost up to ten minutes, so they run beside the passes, at the lowest priority.
+- **The compiler's front end** takes over a minute for `catalog` and for `coordinator`, on one core. More than half of `catalog`'s goes to proving that futures are `Send`, spread over hundreds of functions. No single fix showed.
+- **A full machine found three tests that rested on luck:** one needed a worker to get 60% of a core, one an answer within 8 s, and one that a worker had heard of a new coordinator.
+  `test_the_views_of_a_query_share_one_budget` was refused a view once, at a load of 500. The limit on the time of planning is the likely cause.
+- **etcd is built from its Go module.** Debian has 3.4, and the mirror of conda-forge at hand had nothing later.
+
+What is left is to cut CPU: Rust's tests, the test programs' build, and the slowest tests of `tests/durations.txt`.
