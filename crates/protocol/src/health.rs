@@ -1,11 +1,49 @@
-//! Examinations, by which a coordinator tells a worker's own fault from one that all share.
+//! What workers measure while they work, and the examinations by which a coordinator tells a worker's own fault from one that
+//! all share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
+
+/// What a worker has measured since its last report. Its size does not grow with the fleet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measurements {
+    /// How long attempts have held its cores, and the CPU time that they got meanwhile.
+    pub held_us: u64,
+    pub cpu_us: u64,
+    /// The bytes that it has sent to readers.
+    pub served_bytes: u64,
+    /// Its fetches from all peers together.
+    pub fetched: Transfer,
+    /// Its fetches from up to `MOST_PEERS` of them, which are chosen without regard to their speed.
+    pub fetched_from: Vec<(NodeId, Transfer)>,
+}
+
+impl Measurements {
+    pub const MOST_PEERS: usize = 8;
+    /// The least time between two reports.
+    pub const EVERY: Duration = Duration::from_millis(500);
+}
+
+/// Bytes that came over a link, and the time that they took. Fetches that overlap share the time equally.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    pub bytes: u64,
+    pub us: u64,
+}
+
+impl Transfer {
+    /// Each request counts as so many bytes more, or a peer with little to send would look slow for its round trips.
+    pub const BYTES_PER_REQUEST: u64 = 128 << 10;
+
+    pub fn add(&mut self, more: Self) {
+        (self.bytes, self.us) = (self.bytes + more.bytes, self.us + more.us);
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -26,7 +26,7 @@ mod standing;
 
 pub use division::{Division, Piece};
 pub use error::{ErrorCode, QueryError};
-pub use health::{Examination, Findings, Reading, Sickness, Symptom};
+pub use health::{Examination, Findings, Measurements, Reading, Sickness, Symptom, Transfer};
 pub use heartbeat::Heartbeat;
 pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId, Timeline};
 pub use limits::{Concurrency, Limits};

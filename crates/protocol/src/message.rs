@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, AttemptId, Bundled, Epoch, Examination, Findings, Forecast, Generation, NodeId, Output, Piece,
-    QueryContext, QueryError, QueryId, Repeatability, Save, Sink, StageId, Standing, Task, TaskMetrics, Usage,
+    Attempt, AttemptId, Bundled, Epoch, Examination, Findings, Forecast, Generation, Measurements, NodeId, Output,
+    Piece, QueryContext, QueryError, QueryId, Repeatability, Save, Sink, StageId, Standing, Task, TaskMetrics, Usage,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +118,8 @@ pub enum ToCoordinator {
     /// The worker has something of these queries, and has not heard from their owners for a while. Any coordinator
     /// answers with `End` for those that have ended.
     Orphans(Vec<QueryId>),
+    /// What the worker's work has shown of its cores and links. An idle worker sends none.
+    Measured(Measurements),
     /// The worker has cause to be examined.
     Unwell {
         slow: bool,
@@ -184,6 +186,8 @@ pub struct Miss {
 pub enum MissReason {
     /// The holder has sent nothing for a moment. The reader is still waiting for it.
     HolderSilent,
+    /// The holder's reply takes many times as long as others of its size. The reader is still receiving it.
+    HolderSlow,
     /// The holder does not answer this reader, though it may answer others.
     HolderUnreachable,
     /// The holder says that it has no such output, or sent a block that fails its checksum.

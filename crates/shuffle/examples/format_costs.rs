@@ -121,6 +121,7 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
         transport: Box::new(Alone),
         silent: holdfast_retry::SilentPeers::new(Fetcher::AVOID_SILENT_FOR),
         reply_times: Default::default(),
+        links: Default::default(),
         relays: Default::default(),
         store: Arc::new(object_store::memory::InMemory::new()),
         io: tokio::runtime::Handle::current(),

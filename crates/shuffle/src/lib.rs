@@ -31,7 +31,7 @@ pub use format::{Body, Draft, Layout, Staging};
 pub use hash::hash_rows;
 pub use held::{HeldOutput, Outputs};
 pub use pages::{Page, PageLimits, PageObject, PageWriter, WrittenPages};
-pub use read::{Fetcher, Input, Locations, Observer, RelayRecord, Reply, Transport};
+pub use read::{Fetcher, Input, LinkMeter, Locations, Observer, RelayRecord, Reply, Transport};
 pub use restore::SharedSpan;
 pub use route::{Route, Routed};
 pub use saved::{list_saved, read_report};

@@ -125,6 +125,7 @@ impl Runner {
             transport: Box::new(http),
             silent: SilentPeers::new(Fetcher::AVOID_SILENT_FOR),
             reply_times: Default::default(),
+            links: Default::default(),
             relays: Default::default(),
             store: store.store.clone(),
             io: Handle::current(),

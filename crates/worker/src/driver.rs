@@ -232,6 +232,9 @@ impl Driver {
             self.machine.set_store_use(bytes_per_s, is_limit);
         }
         self.machine.handle_tick(self.clock.now());
+        if let Some(measurements) = self.health.take_measurements() {
+            self.machine.handle_measured(self.clock.now(), measurements);
+        }
         self.health.handle_tick(self.queries.longest_standstill());
         let running = self.queries.running();
         self.guard.set_busy(running > 0);

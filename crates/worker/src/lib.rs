@@ -123,7 +123,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         data_dir.probe(),
         settings.cores.get(),
     );
-    let health = Health::new(probes, runner.compute.pace());
+    let health = Health::new(probes, runner.compute.pace(), runner.fetcher.clone(), metrics.served_bytes.clone());
     let driver = Driver::new(info, &settings, runner, guard, health, metrics, warming);
 
     tracing::info!(%id, url = listener.url(), cores = settings.cores, memory_bytes = settings.memory, "worker ready");

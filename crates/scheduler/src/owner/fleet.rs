@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptId, Envelope, Epoch, Holding, Lane, Load, NodeId, QueryId, Risk, Sickness, ToCoordinator, ToWorker,
-    WorkerInfo,
+    AttemptId, Envelope, Epoch, Holding, Lane, Load, Measurements, NodeId, QueryId, Risk, Sickness, ToCoordinator,
+    ToWorker, WorkerInfo,
 };
 
+use super::health::{Gauges, Medians, Speed};
 use super::losses::Losses;
 use super::placement::{Occupancy, Placement};
 use super::{Action, NodeState, Settings, WorkerView};
@@ -48,6 +49,7 @@ struct Member {
     /// It has come back from the dead, and has yet to show that it has heard of its expulsion.
     is_expelled: bool,
     occupancy: Occupancy,
+    gauges: Gauges,
     answered_round: u64,
     /// What has come so far of an inventory, in this session.
     inventory: BTreeMap<QueryId, Holding>,
@@ -69,6 +71,8 @@ pub(super) struct Fleet {
     inactive: BTreeSet<NodeId>,
     /// This coordinator's, by lane.
     attempts: [usize; 3],
+    medians: Medians,
+    speeds_reviewed: Time,
     pub placement: Placement,
     pub outbox: Vec<Action>,
 }
@@ -80,6 +84,8 @@ impl Fleet {
             suspects: BTreeSet::new(),
             inactive: BTreeSet::new(),
             attempts: [0; 3],
+            medians: Medians::default(),
+            speeds_reviewed: Time::default(),
             placement: Placement::new(me),
             outbox: Vec::new(),
         }
@@ -110,6 +116,7 @@ impl Fleet {
             sickness: before.as_ref().and_then(|before| before.sickness.clone()),
             gone_since: None,
             is_expelled,
+            gauges: before.as_ref().map(|before| before.gauges).unwrap_or_default(),
             occupancy: before.map(|before| before.occupancy).unwrap_or_default(),
             answered_round: 0,
             inventory: BTreeMap::new(),
@@ -471,5 +478,45 @@ impl Fleet {
             Some(member) => self.placement.set(&member.info, member.occupancy),
             None => self.placement.remove(id),
         }
+    }
+}
+
+#[allow(dead_code, reason = "predictions are about to use these")]
+impl Fleet {
+    pub fn speed(&self, id: NodeId) -> Speed {
+        self.members.get(&id).map_or_else(Speed::default, |member| member.gauges.speed(&self.medians))
+    }
+
+    /// Returns the median rate of a link between workers.
+    pub fn usual_bytes_per_s(&self) -> f64 {
+        self.medians.sending
+    }
+
+    pub fn risk(&self, id: NodeId, losses: &Losses) -> Risk {
+        let is_at_risk = self.members.get(&id).is_some_and(|member| member.occupancy.at_risk);
+        if is_at_risk { endangered(losses.risk()) } else { losses.risk() }
+    }
+
+    /// A task has taken so much CPU time on the worker, where those of its stage usually take `usual`.
+    pub fn note_task_cpu(&mut self, id: NodeId, usual: Duration, took: Duration) {
+        self.members.entry(id).and_modify(|member| member.gauges.note_task_cpu(usual, took));
+    }
+
+    /// The worker has waited so long for bytes from the store, which in their stage usually take `usual`.
+    pub fn note_store_wait(&mut self, id: NodeId, usual: Duration, took: Duration) {
+        self.members.entry(id).and_modify(|member| member.gauges.note_store_wait(usual, took));
+    }
+
+    pub fn note_measurements(&mut self, id: NodeId, measurements: &Measurements) {
+        self.members.entry(id).and_modify(|member| member.gauges.note_own(measurements));
+        for &(holder, transfer) in &measurements.fetched_from {
+            self.members.entry(holder).and_modify(|member| member.gauges.note_sent(transfer));
+        }
+    }
+
+    pub fn review_speeds(&mut self, now: Time) {
+        let passed = now - std::mem::replace(&mut self.speeds_reviewed, now);
+        self.members.values_mut().for_each(|member| member.gauges.fade(passed));
+        self.medians.update(self.members.values().filter(|it| it.gone_since.is_none()).map(|it| &it.gauges));
     }
 }

@@ -9,6 +9,7 @@ mod census;
 mod convoys;
 mod dispatch;
 mod fleet;
+mod health;
 mod history;
 mod intake;
 mod laggards;
@@ -310,6 +311,7 @@ impl Scheduler {
         self.accounts.handle_tick(now);
         self.review_offers();
         if now - self.reviewed >= REVIEW_EVERY {
+            self.shared.fleet.review_speeds(now);
             self.reviewed = now;
             self.shared.shares = self.shared.fleet.shares(&self.shared.settings);
             self.shared.fleet.review_pools(now, &self.shared.losses);

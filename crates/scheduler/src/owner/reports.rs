@@ -82,6 +82,7 @@ impl Scheduler {
             ToCoordinator::Missing { query, misses } => {
                 self.with_query(&query, |query, shared| query.handle_misses(shared, worker, misses));
             }
+            ToCoordinator::Measured(measurements) => self.shared.fleet.note_measurements(worker, &measurements),
             ToCoordinator::Unwell { slow, sample } => {
                 sample.into_iter().for_each(|it| self.shared.triage.note_doubted_files(self.shared.now, worker, &it));
                 self.shared.triage.note_concern(worker, if slow { Concern::Speed } else { Concern::Own });

@@ -48,10 +48,12 @@ pub struct Fetch {
 impl Fetch {
     /// A holder that sends nothing for this long is reported, once for each fetch. It outlasts one lost packet.
     pub const REPORT_SILENCE_AFTER: Duration = Duration::from_millis(300);
+    /// A reply that is late for its size is reported no sooner than this, and again as often while it lasts.
+    pub const REPORT_SLOWNESS_EVERY: Duration = Duration::from_millis(400);
 
-    /// Returns that report. One output is enough for the owner to know which holder is meant.
-    pub fn silence(&self) -> Miss {
-        Miss { output: self.wants[0].output, reason: MissReason::HolderSilent }
+    /// Returns the report of a silent or slow holder. One output is enough for the owner to know which holder is meant.
+    pub fn delay(&self, reason: MissReason) -> Miss {
+        Miss { output: self.wants[0].output, reason }
     }
 }
 

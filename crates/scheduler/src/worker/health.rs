@@ -1,11 +1,19 @@
 //! The worker's part in its examinations. Each coordinator judges for itself, so all must hear of a cause for one.
 
-use holdfast_protocol::{Examination, Findings, NodeId, ToCoordinator};
+use holdfast_protocol::{Examination, Findings, Measurements, NodeId, ToCoordinator};
 
 use super::{Action, Worker};
 use crate::Time;
 
 impl Worker {
+    /// Call at most every `Measurements::EVERY`.
+    pub fn handle_measured(&mut self, now: Time, measurements: Measurements) {
+        self.set_time(now);
+        for coordinator in self.coordinators().into_iter().filter(|_| measurements != Measurements::default()) {
+            self.send(coordinator, ToCoordinator::Measured(measurements.clone()));
+        }
+    }
+
     /// A probe of its own has failed, or its tasks get little CPU time.
     pub fn handle_unwell(&mut self, now: Time, slow: bool) {
         self.set_time(now);

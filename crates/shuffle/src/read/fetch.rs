@@ -8,18 +8,17 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryFutureExt};
-use holdfast_protocol::{Bundled, Holder, NodeId, Save, codec};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use holdfast_protocol::{Bundled, Holder, MissReason, NodeId, Save, codec};
 use holdfast_retry::SilentPeers;
 use holdfast_scheduler::reader::Fetch;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::time::Instant;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{RelayRecord, ReplyTimes};
+use super::{LinkMeter, RelayRecord, ReplyTimes};
 use crate::format::index::{self, ENTRY_BYTES};
 use crate::format::{Name, block};
 use crate::piece::{Answer, Limits, Piece, Request};
@@ -47,6 +46,7 @@ pub struct Fetcher {
     pub transport: Box<dyn Transport>,
     pub silent: SilentPeers<NodeId>,
     pub reply_times: ReplyTimes,
+    pub links: LinkMeter,
     pub relays: RelayRecord,
     pub store: Arc<dyn ObjectStore>,
     /// Runs the requests, so that they go on while the task computes.
@@ -70,14 +70,14 @@ impl Fetcher {
 
     /// Answers the first few wants. `patience` bounds each silence and not the whole, so a slow peer still succeeds.
     /// A request that `is_urgent` waits for the reply to begin only a few times as long as other replies have taken.
-    /// `on_silence` is called at the first short silence, while the request goes on.
+    /// `on_delay` hears of the first short silence, and of a reply that is late for its size. The request goes on.
     pub(super) async fn ask_holder(
         &self,
         holder: &Holder,
         request: &Request,
         patience: Duration,
         is_urgent: bool,
-        on_silence: impl FnOnce(),
+        on_delay: impl Fn(MissReason),
     ) -> Result<Vec<Answer>, NoAnswer> {
         if holder.id == self.me {
             return Ok(self.outputs.answer(request).await);
@@ -86,16 +86,32 @@ impl Fetcher {
             (Instant::now(), if is_urgent { self.reply_times.patience().min(patience) } else { patience });
         let heard = Arc::new(Notify::new());
         let reply = async {
+            let mut fetch = self.links.begin(holder.id);
             let reply = timeout(at_first, self.transport.request(&holder.url, codec::encode(request))).await??;
             self.reply_times.note(asked.elapsed());
             heard.notify_one();
-            let heard = heard.clone();
-            self.receive(Reply { body: reply.body.inspect(move |_| heard.notify_one()).boxed(), ..reply }, patience)
-                .await
+            let (heard, length) = (heard.clone(), reply.length);
+            let body = reply.body.inspect_ok(move |chunk| {
+                fetch.note(chunk.len() as u64);
+                heard.notify_one();
+            });
+            let watch_rate = async {
+                sleep_until(asked + self.reply_times.late_after(length)).await;
+                loop {
+                    on_delay(MissReason::HolderSlow);
+                    sleep(Fetch::REPORT_SLOWNESS_EVERY).await;
+                }
+            };
+            let whole = tokio::select! {
+                biased;
+                whole = self.receive(Reply { length, body: body.boxed() }, patience) => whole,
+                never = watch_rate => never,
+            };
+            whole.inspect(|_| self.reply_times.note_whole(length, asked.elapsed()))
         };
         let listen = async {
             while timeout(Fetch::REPORT_SILENCE_AFTER, heard.notified()).await.is_ok() {}
-            on_silence();
+            on_delay(MissReason::HolderSilent);
             std::future::pending().await
         };
         let reply = tokio::select! {

@@ -1,6 +1,7 @@
 //! Reads one rectangle of a stage's outputs, from wherever they are by now.
 
 mod fetch;
+mod link_meter;
 mod pace;
 mod relay;
 mod reply_times;
@@ -16,10 +17,11 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 pub use fetch::{Fetcher, Reply, Transport};
 use futures::{FutureExt, Stream};
-use holdfast_protocol::{Holder, Miss, QueryId, Read, StageId};
+use holdfast_protocol::{Holder, Miss, MissReason, QueryId, Read, StageId};
 use holdfast_scheduler::Time;
 pub use holdfast_scheduler::reader::Locations;
 use holdfast_scheduler::reader::{Fetch, Progress, Vanished};
+pub use link_meter::LinkMeter;
 pub use relay::RelayRecord;
 pub use reply_times::ReplyTimes;
 use tokio::sync::watch;
@@ -222,22 +224,22 @@ impl Reader {
         let (fetcher, holder, timeout) = (self.input.fetcher.clone(), fetch.holder.clone(), fetch.timeout);
         let request = Request { query: self.input.query.clone(), wants: fetch.wants.clone(), limits };
         let (again, bundled, is_urgent) = (fetch.again, fetch.bundled, self.input.is_urgent);
-        let (observer, silence) = (self.input.observer.clone(), fetch.silence());
-        let on_silence = move || observer.missing(vec![silence]);
+        let (observer, miss) = (self.input.observer.clone(), fetch.delay(MissReason::HolderSilent));
+        let on_delay = move |reason| observer.missing(vec![Miss { reason, ..miss }]);
         // What has failed before is settled with the holder alone.
         let relays = self.input.relays.clone().filter(|_| !again);
         let outcome = self.input.fetcher.io.spawn(async move {
             let outcome = match holder {
                 Some(holder) if let Some(relays) = relays.filter(|_| holder.id != fetcher.me) => {
                     let relayed = Relayed::new(request, &relays, holder);
-                    return match fetcher.ask_through_relays(&relayed, timeout, is_urgent, on_silence).await {
+                    return match fetcher.ask_through_relays(&relayed, timeout, is_urgent, on_delay).await {
                         Ok((answers, from)) => (Ok(answers), Some(from)),
                         Err(NoAnswer) => (Err(NoAnswer), None),
                     };
                 }
                 // The store and the owner come first. A later round asks the holder, and finds out if it is back.
                 Some(holder) if !again && fetcher.silent.contains(&holder.id, Instant::now()) => Err(NoAnswer),
-                Some(holder) => fetcher.ask_holder(&holder, &request, timeout, is_urgent && !again, on_silence).await,
+                Some(holder) => fetcher.ask_holder(&holder, &request, timeout, is_urgent && !again, on_delay).await,
                 None => fetcher.ask_store(&request, bundled, timeout, again).await.map(|answer| vec![answer]),
             };
             (outcome, None)

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use holdfast_protocol::codec::{self, DecodeError};
-use holdfast_protocol::{Holder, NodeId};
+use holdfast_protocol::{Holder, MissReason, NodeId};
 use holdfast_retry::SilentPeers;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -67,7 +67,7 @@ impl Fetcher {
     pub async fn serve_as_relay(&self, request: &[u8]) -> Result<Vec<Bytes>, DecodeError> {
         let Relayed { request, relays, holder } = codec::decode(request)?;
         let relayed = Relayed::new(request, &relays, holder);
-        let answers = self.ask_through_relays(&relayed, HOLDER_PATIENCE, false, || ()).await;
+        let answers = self.ask_through_relays(&relayed, HOLDER_PATIENCE, false, drop).await;
         Ok(wire::encode_reply(answers.map_or_else(|NoAnswer| vec![Answer::Lost], |(answers, _)| answers)))
     }
 
@@ -77,7 +77,7 @@ impl Fetcher {
         relayed @ Relayed { request, relays, holder }: &Relayed,
         patience: Duration,
         is_urgent: bool,
-        on_silence: impl FnOnce() + Send,
+        on_delay: impl Fn(MissReason) + Send + Sync,
     ) -> Result<(Vec<Answer>, Holder), NoAnswer> {
         let copies = self.outputs.copies.of(&request.query);
         let kept = || {
@@ -94,7 +94,7 @@ impl Fetcher {
         let ask_holder = async {
             match self.silent.contains(&holder.id, Instant::now()) {
                 true => Err(NoAnswer),
-                false => self.ask_holder(holder, request, patience, is_urgent, on_silence).await,
+                false => self.ask_holder(holder, request, patience, is_urgent, on_delay).await,
             }
         };
         let (answers, from) = self.first_reply(relayed, ask_holder).await?;

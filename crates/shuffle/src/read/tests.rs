@@ -34,6 +34,7 @@ enum Fault {
     Frozen,
     Corrupts,
     Truncates,
+    Trickles,
 }
 
 #[derive(Default)]
@@ -41,6 +42,8 @@ struct Record {
     faults: HashMap<usize, Fault>,
     requests: usize,
     misses: Vec<Miss>,
+    /// The tasks whose holders have been reported as slow.
+    slow: Vec<u32>,
     blocked: bool,
 }
 
@@ -79,6 +82,7 @@ impl Network {
             transport: Box::new(self.clone()),
             silent: holdfast_retry::SilentPeers::new(Fetcher::AVOID_SILENT_FOR),
             reply_times: Default::default(),
+            links: Default::default(),
             relays: Default::default(),
             store: store.store.clone(),
             io: store.io.clone(),
@@ -95,10 +99,16 @@ impl Network {
             Some(Fault::Frozen) => std::future::pending().await,
             Some(Fault::Corrupts) => reply[length - 100] ^= 1,
             Some(Fault::Truncates) => reply.truncate(length / 2),
-            None => {}
+            Some(Fault::Trickles) | None => {}
         }
         let chunks: Vec<_> = reply.chunks(1000).map(|chunk| Ok(Bytes::copy_from_slice(chunk))).collect();
-        Ok(Reply { length: length as u64, body: futures::stream::iter(chunks).boxed() })
+        let paced = move |chunk| async move {
+            if matches!(fault, Some(Fault::Trickles)) {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+            chunk
+        };
+        Ok(Reply { length: length as u64, body: futures::stream::iter(chunks).then(paced).boxed() })
     }
 }
 
@@ -106,7 +116,11 @@ impl Observer for Network {
     fn fetched(&self, _: u64, _: Option<&Holder>) {}
 
     fn missing(&self, misses: Vec<Miss>) {
-        self.record.lock().misses = misses;
+        let mut record = self.record.lock();
+        match misses[..] {
+            [Miss { output, reason: MissReason::HolderSlow }] => record.slow.push(output.task.index),
+            _ => record.misses = misses,
+        }
     }
 
     fn blocked(&self, blocked: bool) {
@@ -275,6 +289,19 @@ async fn small_partitions_take_one_request_for_each_remote_holder() {
     (0..300).for_each(|task| fleet.produce(task, 0, task as usize % 3));
     let batches: Vec<_> = fleet.open(0..300, 1..2).try_collect().await.unwrap();
     assert_eq!((batches.len(), fleet.network.record.lock().requests), (1, 2));
+}
+
+#[tokio::test]
+async fn a_holder_that_is_never_silent_but_slow_is_reported_measured_and_still_read() {
+    let fleet = Fleet::new(1000, PLENTY);
+    (0..3).for_each(|task| fleet.produce(task, 0, task as usize));
+    fleet.fail(1, Fault::Trickles);
+    let input = fleet.input(0..3, 0..4);
+    let fetcher = input.fetcher.clone();
+    fleet.assert_complete(values_of(input).try_concat().await.unwrap(), 0..3, 0..4);
+    assert!(fleet.network.record.lock().slow.contains(&1));
+    let (_, by_peer) = fetcher.links.take();
+    assert!(by_peer.iter().any(|(peer, transfer)| *peer == node(1) && transfer.us >= 400_000), "{by_peer:?}");
 }
 
 #[tokio::test]

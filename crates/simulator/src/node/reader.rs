@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use holdfast_protocol::{Bundled, Generation, Miss, Read, ShuffleLocations, StageId};
+use holdfast_protocol::{Bundled, Generation, Miss, MissReason, Read, ShuffleLocations, StageId};
 use holdfast_scheduler::Time;
 use holdfast_scheduler::reader::{Fetch, Locations, Progress, Source, Vanished, Want};
 
@@ -215,7 +215,7 @@ impl World {
             }
             let look_again = if host.frozen_until > now { host.frozen_until.min(gives_up) } else { gives_up };
             let report_at = Time::from((gives_up + Fetch::REPORT_SILENCE_AFTER) - Time::from(fetch.timeout));
-            turn.haul.silences.extend((report_at <= now).then(|| fetch.silence()));
+            turn.haul.silences.extend((report_at <= now).then(|| fetch.delay(MissReason::HolderSilent)));
             let look_again = if now < report_at { look_again.min(report_at) } else { look_again };
             return window.silent.push((fetch, gives_up, look_again));
         }

@@ -7,8 +7,10 @@ mod tables;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::{Examination, Findings, NodeId};
+use holdfast_protocol::{Examination, Findings, Measurements, NodeId};
+use holdfast_shuffle::Fetcher;
 pub use probes::Probes;
+use prometheus_client::metrics::counter::Counter;
 use tokio::task::JoinSet;
 
 use crate::compute::Pace;
@@ -29,6 +31,11 @@ pub enum Report {
 pub struct Health {
     probes: Arc<Probes>,
     pace: Arc<Pace>,
+    fetcher: Arc<Fetcher>,
+    /// The bytes that it has served, and how many of them it has reported.
+    served: (Counter, u64),
+    measurements_due: Instant,
+    had_slow_steps: bool,
     under_way: JoinSet<Option<Report>>,
     disk_due: Instant,
     store_due: Instant,
@@ -36,9 +43,20 @@ pub struct Health {
 }
 
 impl Health {
-    pub fn new(probes: Probes, pace: Arc<Pace>) -> Self {
+    pub fn new(probes: Probes, pace: Arc<Pace>, fetcher: Arc<Fetcher>, served_bytes: Counter) -> Self {
         let (probes, now) = (Arc::new(probes), Instant::now());
-        Self { probes, pace, under_way: JoinSet::new(), disk_due: now, store_due: now, speed_due: now }
+        Self {
+            probes,
+            pace,
+            fetcher,
+            served: (served_bytes, 0),
+            measurements_due: now,
+            had_slow_steps: false,
+            under_way: JoinSet::new(),
+            disk_due: now,
+            store_due: now,
+            speed_due: now,
+        }
     }
 
     /// `standstill` is that of the attempt which has gone longest without computing.
@@ -55,13 +73,24 @@ impl Health {
             let probes = self.probes.clone();
             self.under_way.spawn(async move { probes.store().await.map(unwell) });
         }
-        if self.pace.take_is_slow() && now >= self.speed_due {
+        if std::mem::take(&mut self.had_slow_steps) && now >= self.speed_due {
             self.speed_due = now + MEASURE_SPEED_EVERY;
             let probes = self.probes.clone();
             self.under_way.spawn(async move {
                 (probes.speed_percent().await? < SLOW_PERCENT).then_some(Report::Unwell { slow: true })
             });
         }
+    }
+
+    /// Returns what the worker's work has shown since the last report, if the next is due.
+    pub fn take_measurements(&mut self) -> Option<Measurements> {
+        let now = Some(Instant::now()).filter(|now| *now >= self.measurements_due)?;
+        self.measurements_due = now + Measurements::EVERY;
+        let ((held_us, cpu_us), (fetched, fetched_from)) = (self.pace.take(), self.fetcher.links.take());
+        let served_bytes = self.served.0.get() - self.served.1;
+        self.served.1 += served_bytes;
+        self.had_slow_steps = held_us >= 300_000 && cpu_us * 8 < held_us;
+        Some(Measurements { held_us, cpu_us, served_bytes, fetched, fetched_from })
     }
 
     pub fn examine(&mut self, coordinator: NodeId, examination: Examination) {

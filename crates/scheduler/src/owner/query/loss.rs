@@ -158,7 +158,7 @@ impl Query {
                 shared.fleet.note_silent_to_readers(holder);
             }
             match reason {
-                MissReason::HolderSilent => {}
+                MissReason::HolderSilent | MissReason::HolderSlow => {}
                 MissReason::HolderUnreachable => {
                     if let Some(holder) = winner.holder().filter(|&holder| shared.fleet.can_examine(holder)) {
                         shared.triage.note_concern(holder, Concern::Peer(reader));
