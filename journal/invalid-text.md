@@ -75,6 +75,6 @@ Only a `LIKE` of an ASCII prefix is left to DataFusion, which would see the esca
 
 **What differs from Trino.**
 - A bad byte counts as one character. Trino's `length` skips those from 0x80 to 0xBF.
-- `checksum` and the sketches hash the escaped form, and `codepoint` gives the private-use character.
-- Valid text is changed only if it was made to imitate an escaped one, with two noncharacters in their exact places. That and the next are [a bug](bugs/tables-valid-text-taken-for-escaped.md). One with U+10FFFF may sort on the wrong side of an invalid one.
-- In a batch that has an invalid text, the 128 private-use characters from U+10FE80 count as four each.
+- `codepoint` gives the private-use character.
+- A valid text with U+10FFFF may sort on the wrong side of an invalid one.
+- In a row that has an invalid text, the 128 private-use characters from U+10FE80 count as four each. [Other rows are not affected](bugs/tables-valid-text-taken-for-escaped.md).

@@ -22,6 +22,8 @@ ENCODINGS = ["RLE_DICTIONARY", "PLAIN", "DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_A
 REPLACED = "from_utf8(to_utf8(town))"
 # In order. Each row group's bounds are valid, and its middle value lies outside them once it is replaced.
 BOUNDED = [b"Ma", b"M\x80", "Mü".encode(), "N😀".encode(), b"N\xfc", b"O", "Pÿ".encode(), b"P\xc4A", "PĀ".encode()]
+# Valid texts that resemble the engine's own forms of the second, which is invalid.
+LOOKALIKES = ["\U0010fe80".encode(), b"caf\xe8", ("caf\u7fff\U0010ffffe8".ljust(24) + "\ufdd0").encode()]
 ROWS, BAD_ROW = 300_000, 200_000
 
 
@@ -37,6 +39,7 @@ def client(tmp_path_factory) -> Iterator[Client]:
         (tables / name).mkdir()
         pq.write_table(pa.table(columns), tables / name / "0.parquet", store_schema=False, **options)
 
+    write("lookalikes", {"id": range(len(LOOKALIKES)), "c": text(LOOKALIKES)})
     towns, offsets = text(STORED), range(len(STORED) + 1)
     columns = {
         "id": range(len(STORED)),
@@ -261,3 +264,16 @@ def test_a_text_equals_its_replacement_only_on_request(client, rows, expected):
 
 def test_a_damaged_page_is_still_an_error(client):
     assert outcome(client, "TABLE damaged") == "CORRUPT_FILE"
+
+
+def test_valid_text_is_never_taken_for_invalid_bytes(client):
+    sql = "SELECT c, length(c), length(array_join(ARRAY[c, c], '')), to_utf8(c) FROM lookalikes ORDER BY id"
+    shown = [it.decode(errors="replace") for it in LOOKALIKES]
+    assert outcome(client, sql) == [(it, len(it), 2 * len(it), raw) for it, raw in zip(shown, LOOKALIKES, strict=True)]
+    assert outcome(client, f"SELECT id FROM lookalikes WHERE c = '{shown[2]}'") == [(2,)]
+
+
+def test_hashes_of_text_are_those_of_its_stored_bytes(client):
+    hashes = outcome(client, "SELECT sha256(c), sha512(c) FROM lookalikes ORDER BY id")
+    assert hashes == [(hashlib.sha256(it).digest(), hashlib.sha512(it).digest()) for it in LOOKALIKES]
+    assert outcome(client, "SELECT checksum(c) = checksum(to_utf8(c)) FROM lookalikes") == [(True,)]

@@ -194,7 +194,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [A plain folder gives a part of its rows while a writer that stages nothing replaces its files](tables-folder-that-is-being-replaced.md)
 - **Open:** [A Hive table in a bucket gives a part of its rows while another engine's move of its folder stalls, or if the table is external](tables-hive-table-that-is-being-moved.md)
 - **Open:** [An Iceberg file in a bucket that is overwritten at its size, within the second of a query's acceptance, is read as if it were unchanged](tables-overwrite-that-keeps-its-time.md)
-- **Open:** [Valid text with some of Unicode's last code points can be taken for text that is not UTF-8](tables-valid-text-taken-for-escaped.md)
 - [`holdfast attach` took a missing page in the middle of a result for its end](clients-attach-ends-at-a-missing-page.md)
 - [`holdfast attach` after a Trino client had died skipped rows that nobody had seen](clients-attach-skips-rows-of-a-trino-reader.md)
 - [The language of a Trino client was ignored: names of months and separators in numbers were always American](clients-language-is-ignored.md)
@@ -327,6 +326,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A row whose fields lacked ids, in a file whose columns had them, read as NULLs](tables-subfields-without-ids.md)
 - [Texts that differ only in bytes that are not UTF-8 are equal, and a copy stores U+FFFD for those](tables-texts-that-differ-in-invalid-bytes.md)
 - [A listing that was cut short without a token was taken for complete](tables-truncated-listing.md)
+- [Valid text with some of Unicode's last code points could be taken for text that is not UTF-8](tables-valid-text-taken-for-escaped.md)
 - [After `integer` was widened to `bigint`, conditions missed the least integers in a `truncate` partition](tables-widened-truncate-partition.md)
 - [A condition on a time lost the rows of an `hour` partition that had wrapped round](tables-wrapped-hour-partition.md)
 - [Spark's `min` and `max` gave strings that were in no row](writes-20-cut-bounds.md)

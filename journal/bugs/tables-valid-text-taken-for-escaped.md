@@ -1,5 +1,5 @@
-# Valid text with some of Unicode's last code points can be taken for text that is not UTF-8
-Kind: wrong. State: open.
+# Valid text with some of Unicode's last code points could be taken for text that is not UTF-8
+Kind: wrong. State: fixed.
 
 **Found by** an independent test.
 
@@ -9,9 +9,9 @@ Kind: wrong. State: open.
 
 **Cause.** Arrow's text must be valid, so invalid bytes are spelled with valid characters.
 
-**Fix.** Not built, though nothing rules it out. For the first, scans, literals and functions that make text would all have to escape such an imitation in turn.
-For the second, a function would have to run on a batch's valid rows apart from the others, which leaves only a row that has both.
+**Fix.** An escaped text has a tag, which workers derive from the store's random marker. No user sees it, so none can write the form. A function runs on a batch's valid rows apart from the others.
+Hashes and sketches take the stored bytes: `sha256(varchar)` had hashed the escaped form.
 
-**Workaround.** None for the first. For the second, mend the invalid text with `from_utf8(to_utf8(c))`.
+Escaping an imitation in turn was weighed and not built. Scans, literals and every function that makes text would pay for the check, and footers' bounds, Bloom filters and partitions' values would need it too, or they would prune its row.
 
-**Test.** `tests/known_issues/test_tables.py::test_valid_text_is_never_taken_for_invalid_bytes`
+**Test.** `tests/test_invalid_text.py::test_valid_text_is_never_taken_for_invalid_bytes`, `tests/test_invalid_text.py::test_hashes_of_text_are_those_of_its_stored_bytes`

@@ -1,7 +1,6 @@
 """What a metastore, or a table's own metadata, does not show of the table."""
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
 from harness.known_issues import outcome, scene
@@ -23,17 +22,3 @@ def test_a_table_whose_total_is_too_high_is_read_after_javas_snapshot_has_expire
         table.maintenance.expire_snapshots().by_id(by_java).commit()
 
     assert outcome(client, "SELECT sum(n) FROM t") == [(3,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-valid-text-taken-for-escaped.md")
-@pytest.mark.parametrize(
-    ("valid", "beside"), [("caf\u7fff\U0010ffffe8".ljust(24) + "\ufdd0", b"tea"), ("\U0010fe80", b"caf\xe8")]
-)
-def test_valid_text_is_never_taken_for_invalid_bytes(new_cluster, tmp_path, valid, beside):
-    with scene():
-        (tmp_path / "tables/t").mkdir(parents=True)
-        texts = pa.array([valid.encode(), beside]).view(pa.string())
-        pq.write_table(pa.table({"id": [0, 1], "c": texts}), tmp_path / "tables/t/0.parquet")
-        client = new_cluster(tmp_path / "tables").start(1, 1).client()
-
-    assert outcome(client, "SELECT c, length(c) FROM t ORDER BY id")[0] == (valid, len(valid))

@@ -15,12 +15,13 @@
 //! caf                the valid start
 //! U+7FFF U+10FFFF    the greatest character that sorts before the rest, and one that sorts after whatever may follow that
 //! e8                 the rest, in hexadecimal
+//! a space, the tag   which no user knows, so that no valid text has this form
 //! spaces, U+FDD0     so that its length and its end tell it from other text, without a search
 //! ```
 
 use std::borrow::Cow;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, RecordBatch, StringViewArray, make_array};
 use arrow::compute::cast;
@@ -28,6 +29,7 @@ use arrow::datatypes::DataType;
 use data_encoding::HEXLOWER;
 use datafusion::common::Result;
 use itertools::Itertools;
+use sha2::{Digest, Sha256};
 
 /// A noncharacter, which Unicode reserves for a program's internal use.
 const END: char = '\u{FDD0}';
@@ -36,6 +38,18 @@ const BLOCK_BYTES: usize = 32;
 /// For the bytes from 0x80 to 0xFF, in that order.
 pub(crate) const STAND_INS: RangeInclusive<char> = '\u{10FE80}'..='\u{10FEFF}';
 
+static TAG: OnceLock<String> = OnceLock::new();
+
+/// Derives the tag from a secret that all workers of a cluster share for good. A worker calls this before its first task.
+pub fn set_secret(secret: &str) {
+    TAG.get_or_init(|| HEXLOWER.encode(&Sha256::digest(secret)[..12]));
+}
+
+/// The tag is empty in a process that is no worker.
+fn tag() -> &'static str {
+    TAG.get().map_or("", String::as_str)
+}
+
 /// Valid text stays as it is.
 pub fn escaped(stored: &[u8]) -> Cow<'_, str> {
     let start = stored.utf8_chunks().next().map_or("", |chunk| chunk.valid());
@@ -43,7 +57,7 @@ pub fn escaped(stored: &[u8]) -> Cow<'_, str> {
     if rest.is_empty() {
         return start.into();
     }
-    let mut text = format!("{start}{}{}{} ", character_before(rest), char::MAX, HEXLOWER.encode(rest));
+    let mut text = format!("{start}{}{}{} {}", character_before(rest), char::MAX, HEXLOWER.encode(rest), tag());
     let length = text.len() + END.len_utf8();
     text.extend(std::iter::repeat_n(' ', length.next_multiple_of(BLOCK_BYTES) - length).chain([END]));
     text.into()
@@ -63,7 +77,8 @@ fn character_before(bytes: &[u8]) -> char {
 /// Undoes [`escaped`].
 pub fn stored(text: &str) -> Cow<'_, [u8]> {
     let unescape = || {
-        let (start, hex) = text.strip_suffix(END)?.trim_end_matches(' ').rsplit_once(char::MAX)?;
+        let (start, rest) = text.strip_suffix(END)?.rsplit_once(char::MAX)?;
+        let (hex, _) = rest.split_once(' ')?;
         let start = &start[..start.char_indices().next_back()?.0];
         let bytes = [start.as_bytes(), &HEXLOWER.decode(hex.as_bytes()).ok()?].concat();
         (escaped(&bytes) == text).then_some(bytes)
@@ -91,6 +106,19 @@ pub fn may_be_escaped(values: &dyn Array) -> bool {
         DataType::Utf8 => values.as_string::<i32>().iter().flatten().any(|text| text.ends_with(END)),
         flat if flat.is_primitive() => false,
         _ => values.to_data().child_data().iter().any(|child| may_be_escaped(&make_array(child.clone()))),
+    }
+}
+
+/// Whether a text in these values, at any depth, is escaped. Of a slice, only its own rows count.
+pub(crate) fn has_escaped(values: &dyn Array) -> bool {
+    let is_escaped = |text: &str| matches!(stored(text), Cow::Owned(_));
+    match values.data_type() {
+        DataType::Utf8View => values.as_string_view().iter().flatten().any(is_escaped),
+        DataType::Utf8 => values.as_string::<i32>().iter().flatten().any(is_escaped),
+        DataType::List(_) => values.as_list::<i32>().iter().flatten().any(|items| has_escaped(&items)),
+        DataType::Map(..) => values.as_map().iter().flatten().any(|entries| has_escaped(&entries)),
+        DataType::Struct(_) => values.as_struct().columns().iter().any(|field| has_escaped(field)),
+        _ => may_be_escaped(values),
     }
 }
 

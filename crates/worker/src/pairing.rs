@@ -57,6 +57,7 @@ impl Pairing {
         if self.marker.get_or_try_init(|| self.read(PAIRING)).await? != pairing {
             return Err(PairingError::OtherStore);
         }
+        holdfast_functions::escaped_text::set_secret(pairing);
         let is_own = self.cluster_id.get() == Some(cluster_id);
         let proved = self.proved.lock().as_ref().filter(|(it, _)| is_own && it == store).map(|(_, number)| *number);
         let listing = SequenceNumbers::list(&self.store);

@@ -14,6 +14,7 @@ use itertools::Itertools;
 use xxhash_rust::xxh64::xxh64;
 
 use super::values::type_of;
+use crate::escaped_text::stored;
 use crate::{Kernel, RowField, Type, ops};
 
 /// The first two of xxHash's.
@@ -100,7 +101,7 @@ fn of_keys(keys: &ArrayRef, is_in_row: bool) -> Result<Vec<Option<u64>>> {
             let value = keys.as_primitive::<Decimal128Type>().value(row);
             if *precision > 18 { of_halves(value) } else { of_word(value as i64) }
         }),
-        DataType::Utf8View => valid(&|row| xxh64(keys.as_string_view().value(row).as_bytes(), 0)),
+        DataType::Utf8View => valid(&|row| xxh64(&stored(keys.as_string_view().value(row)), 0)),
         DataType::BinaryView => valid(&|row| xxh64(keys.as_binary_view().value(row), 0)),
         DataType::List(_) => {
             let lists = keys.as_list::<i32>();

@@ -17,6 +17,7 @@ use super::state::State;
 use super::values::lists;
 use crate::Type;
 use crate::error::invalid_value;
+use crate::escaped_text::stored;
 use crate::sketch::{HyperLogLog, Keyed, QDigest, REGISTER_BITS, SetDigest, Stored, TDigest};
 
 /// The standard errors that Trino takes.
@@ -52,7 +53,7 @@ fn murmur(values: &ArrayRef, row: usize) -> Result<u64> {
     match values.data_type() {
         DataType::Int64 => of(&values.as_primitive::<Int64Type>().value(row).to_le_bytes()),
         DataType::Float64 => of(&values.as_primitive::<Float64Type>().value(row).to_le_bytes()),
-        _ => of(values.as_string_view().value(row).as_bytes()),
+        _ => of(&stored(values.as_string_view().value(row))),
     }
 }
 

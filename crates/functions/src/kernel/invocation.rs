@@ -3,16 +3,17 @@
 use std::any::Any;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
-use arrow::buffer::NullBuffer;
-use arrow::compute::take;
+use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::kernels::merge::merge;
+use arrow::compute::{filter, take};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::ColumnarValue;
 use itertools::Itertools;
 
 use super::output::collect_present;
 use super::{Binding, Column, Input, Output, Run};
-use crate::escaped_text::by_characters;
+use crate::escaped_text::{by_characters, has_escaped, may_be_escaped};
 use crate::lambda::Callable;
 use crate::{Context, Type, Zone};
 
@@ -91,8 +92,38 @@ impl<'a> Invocation<'a> {
         Ok(Self { args: args.try_collect()?, rows, binding, prepared })
     }
 
-    /// Runs a kernel that looks at the characters of its texts.
+    /// Runs a kernel that looks at the characters of its texts. The rows that have text that is not UTF-8 run apart from
+    /// the others, so that no row's value depends on its neighbours in the batch.
     pub(super) fn by_characters(self, run: Run) -> Result<ArrayRef> {
+        let suspects = self.args.iter().filter(|(array, _)| may_be_escaped(array)).collect_vec();
+        if suspects.is_empty() {
+            return run(&self);
+        }
+        let is_invalid = BooleanBuffer::collect_bool(self.rows, |row| {
+            suspects.iter().any(|(array, is_constant)| has_escaped(&array.slice(if *is_constant { 0 } else { row }, 1)))
+        });
+        match is_invalid.count_set_bits() {
+            0 => run(&self),
+            all if all == self.rows => self.with_stand_ins(run),
+            _ => {
+                let valid = run(&self.only(!&is_invalid)?)?;
+                let invalid = self.only(is_invalid.clone())?.with_stand_ins(run)?;
+                Ok(merge(&is_invalid.into(), &invalid, &valid)?)
+            }
+        }
+    }
+
+    /// The same call on some of the rows.
+    fn only(&self, rows: BooleanBuffer) -> Result<Self> {
+        let rows = BooleanArray::from(rows);
+        let args = self.args.iter().map(|(array, is_constant)| match is_constant {
+            true => Ok((Arc::clone(array), true)),
+            false => filter(array, &rows).map(|array| (array, false)),
+        });
+        Ok(Self { args: args.try_collect()?, rows: rows.true_count(), ..*self })
+    }
+
+    fn with_stand_ins(self, run: Run) -> Result<ArrayRef> {
         let (arrays, are_constant): (_, Vec<bool>) = self.args.into_iter().unzip();
         by_characters(arrays, |arrays| run(&Self { args: arrays.into_iter().zip(are_constant).collect(), ..self }))
     }

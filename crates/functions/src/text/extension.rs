@@ -148,13 +148,13 @@ const OTHERS: [Definition; 13] = [
     ("levenshtein", "The same as levenshtein_distance.", "varchar, varchar -> bigint", |call| {
         call.map2(search::levenshtein)
     }),
-    ("sha256", "", "varchar -> varbinary", |call| call.map1(|text: &str| digest(text.as_bytes(), "sha256"))),
-    ("sha512", "", "varchar -> varbinary", |call| call.map1(|text: &str| digest(text.as_bytes(), "sha512"))),
+    ("sha256", "", "varchar -> varbinary", |call| call.map1(|text: &str| digest(&stored(text), "sha256"))),
+    ("sha512", "", "varchar -> varbinary", |call| call.map1(|text: &str| digest(&stored(text), "sha512"))),
     ("sha224", "The SHA-224 hash.", "varchar -> varbinary", |call| {
-        call.map1(|text: &str| digest(text.as_bytes(), "sha224"))
+        call.map1(|text: &str| digest(&stored(text), "sha224"))
     }),
     ("sha384", "The SHA-384 hash.", "varchar -> varbinary", |call| {
-        call.map1(|text: &str| digest(text.as_bytes(), "sha384"))
+        call.map1(|text: &str| digest(&stored(text), "sha384"))
     }),
     ("digest", "The hash of a given name, such as 'sha256'.", "varbinary, varchar -> varbinary", |call| {
         call.map2(digest)
