@@ -1,14 +1,13 @@
-# A `CREATE` that has waited for `--stall-seconds` fails if its REST catalog then throttles one request
-Kind: promise. State: open.
+# After an outage of the ledger, a statement failed if its REST catalog throttled one request
+Kind: promise. State: fixed.
 
 **Found by** the simulator, with seed 1199 of `--writes --cut-off --mix coinciding`.
 
-**Showed.** `JustifiedErrors`: the statement fails with the retryable `CATALOG_UNAVAILABLE`, though a coordinator can reach the catalog. The outcome is true, and nothing was changed.
+**Showed.** `JustifiedErrors`: the statement failed with the retryable `CATALOG_UNAVAILABLE`, though a coordinator could reach the catalog. The outcome was true, and nothing was changed.
 
-**Cause.** It seems that the time which cut-off owners have used makes the statement overdue, so that a sound owner gives up at its first 429.
+**Cause.** A commit was overdue `--stall-seconds` after it was prepared, whatever had taken that time. Here that was an outage of the ledger, and two owners that were cut off.
+An overdue commit takes a 429 or a 500 for a refusal.
 
-**Fix.** None yet. [A similar case](writes-cut-off-owner-gives-up-early.md) was mended by leaving it to the scheduler when to give up.
+**Fix.** It is overdue only once the catalog or the store has also put it off for half that time. Until every coordinator has tried it, each new owner counts that from zero.
 
-**Workaround.** Send the statement again under a new id.
-
-**Test.** `one_throttled_request_does_not_fail_an_overdue_create` in `crates/simulator/tests/known_issues.rs`
+**Test.** `crates/simulator/scenarios/ledger-down-before-a-commit.txt`

@@ -21,6 +21,12 @@ const HANDOVER_ROUNDS: u32 = 4;
 /// By then the workers have given up their owner's link and stopped their tasks, so they run no more.
 const LONGEST_HANDOVER: Duration = Duration::from_secs(40);
 
+/// The time between the turns of two successors.
+const TURN: Duration = Duration::from_secs(1);
+/// For an offered query it is at least this many reads of the heartbeats. On a slow ledger a peer that has only just failed
+/// at the query would otherwise often get ahead of the one that has waited longest.
+const READS_PER_TURN: u32 = 3;
+
 /// The queries that their owners, though alive, ask others to take: by query and owner, who has tried already.
 pub type Offered = BTreeMap<(QueryId, NodeId), Round>;
 
@@ -51,13 +57,22 @@ pub struct Peers {
     silence: Duration,
     peers: BTreeMap<NodeId, Peer>,
     last_read: Option<Time>,
+    /// The time between the last two reads.
+    read_gap: Duration,
     orphaned_since: BTreeMap<QueryId, (NodeId, Time)>,
 }
 
 impl Peers {
     /// A coordinator whose heartbeat stands still for `silence` loses its queries.
     pub fn new(me: NodeId, silence: Duration) -> Self {
-        Self { me, silence, peers: BTreeMap::new(), last_read: None, orphaned_since: BTreeMap::new() }
+        Self {
+            me,
+            silence,
+            peers: BTreeMap::new(),
+            last_read: None,
+            read_gap: Duration::ZERO,
+            orphaned_since: BTreeMap::new(),
+        }
     }
 
     /// Takes every heartbeat in the ledger, this node's included.
@@ -69,7 +84,7 @@ impl Peers {
         let gap = self.last_read.map_or(Duration::ZERO, |last| now - last);
         let counted = if unheard { Duration::ZERO } else { self.credit(gap) };
         let blind = gap - counted;
-        self.last_read = Some(now);
+        (self.last_read, self.read_gap) = (Some(now), gap);
         let mut known = std::mem::take(&mut self.peers);
         for heartbeat in heartbeats {
             let peer = match known.remove(&heartbeat.id) {
@@ -161,7 +176,8 @@ impl Peers {
                 false => &Round::default(),
             };
             let since = known.get(&query).filter(|(was, _)| *was == owner).map_or(now, |(_, since)| *since);
-            if self.turn(&query, owner, round).is_some_and(|turn| now - since >= Duration::from_secs(turn)) {
+            let step = if *round == Round::default() { TURN } else { TURN.max(self.read_gap * READS_PER_TURN) };
+            if self.turn(&query, owner, round).is_some_and(|turn| now - since >= step * turn) {
                 mine.push(query.clone());
             }
             self.orphaned_since.insert(query, (owner, since));
@@ -169,7 +185,7 @@ impl Peers {
         mine
     }
 
-    fn turn(&self, query: &QueryId, owner: NodeId, round: &Round) -> Option<u64> {
+    fn turn(&self, query: &QueryId, owner: NodeId, round: &Round) -> Option<u32> {
         if owner == self.me {
             // Our own acceptance may have reached the ledger a moment before the news of it reaches us.
             return Some(1);
@@ -177,7 +193,7 @@ impl Peers {
         let mut untried = self.successors(query);
         untried.retain(|heartbeat| !round.tried_by.contains(&heartbeat.id));
         untried.sort_by_key(|heartbeat| round.tried_earlier.iter().position(|&it| it == heartbeat.id));
-        untried.iter().position(|heartbeat| heartbeat.id == self.me).map(|rank| rank as u64)
+        untried.iter().position(|heartbeat| heartbeat.id == self.me).map(|rank| rank as u32)
     }
 
     fn keeps_its_queries(&self, owner: NodeId) -> bool {

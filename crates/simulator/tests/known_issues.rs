@@ -1,7 +1,6 @@
 //! Open bugs, each with an entry in `journal/bugs/`. Their scripts expect the right outcome, so these tests are expected
 //! to fail. Once one is fixed, its script goes to `scenarios`.
 
-use holdfast_simulator::fuzz::{self, Mix, Options};
 use holdfast_simulator::script;
 
 /// `journal/bugs/faults-crash-that-nobody-hears-of.md`
@@ -32,24 +31,4 @@ fn play(text: &str) {
             panic!("seed {seed}, {error}");
         }
     }
-}
-
-/// `journal/bugs/writes-cut-off-coordinators-starve-a-write.md`
-#[test]
-#[should_panic(expected = "NoStarvation")]
-fn a_write_is_not_passed_over_while_some_coordinators_are_cut_off() {
-    run_with_cut_off_coordinators(&[2146, 2631, 2822]);
-}
-
-/// `journal/bugs/writes-overdue-create-fails-at-one-throttle.md`
-#[test]
-#[should_panic(expected = "JustifiedErrors")]
-fn one_throttled_request_does_not_fail_an_overdue_create() {
-    run_with_cut_off_coordinators(&[1199]);
-}
-
-/// A change to the scheduler may give a seed another history.
-fn run_with_cut_off_coordinators(seeds: &[u64]) {
-    let options = || Options { mix: Mix::Coinciding, writes: true, cut_off: true, ..Options::default() };
-    assert_eq!(Vec::from_iter(seeds.iter().flat_map(|seed| fuzz::run_seed(*seed, options()).violations)), []);
 }

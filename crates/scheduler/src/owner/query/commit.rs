@@ -20,7 +20,7 @@ use crate::{Event, Sabotage, Time};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-/// How long an offer stands. On a slow ledger a peer needs long to see it and to claim, so it doubles whenever nobody has come.
+/// How long an owner pauses for a peer to take its offer. It doubles whenever nobody has come.
 const OFFER: Backoff = Backoff::from_millis(5_000, 20_000);
 /// Requests have their timeouts, so a try is taken to hang only after this many times its owner's patience.
 const HUNG_FACTOR: u32 = 20;
@@ -96,12 +96,16 @@ impl Commit {
     }
 
     /// `are_all` says that the last owner can have made no try since.
-    pub fn inherit(&mut self, tries: Tries, are_all: bool) {
-        self.tries = Tries { in_doubt: tries.in_doubt || !are_all, ..tries };
+    /// Until every coordinator has tried, the failures may have been the owners' own, and are not held against the catalog.
+    pub fn inherit(&mut self, tries: Tries, are_all: bool, have_all_tried: bool) {
+        let put_off_for = if have_all_tried { tries.put_off_for } else { Duration::ZERO };
+        self.tries = Tries { in_doubt: tries.in_doubt || !are_all, put_off_for, ..tries };
     }
 
     pub fn stuck_since(&self, now: Time, patience: Duration) -> Option<Time> {
         let is_stuck = match self.turn {
+            // Such an offer promises nothing, so it stands during further tries. A slow claim still learns who has tried.
+            _ if self.offers > 0 && self.tries.in_doubt => true,
             Turn::Trying { since } => now - since >= patience * HUNG_FACTOR,
             Turn::Pausing { is_offered, .. } => is_offered,
         };
@@ -152,7 +156,9 @@ impl Query {
             commit.turn = Turn::Trying { since: shared.now };
             let (query, epoch) = (self.orders.query().clone(), self.orders.epoch());
             let (in_doubt, lasted) = (commit.tries.in_doubt, commit.tries(shared.now).lasted);
-            let is_overdue = lasted.saturating_sub(commit.owner_paused_for) >= shared.settings.stall_timeout;
+            // Time also passes in the ledger's outages and with owners that are cut off, which is not held against the catalog.
+            let is_overdue = lasted.saturating_sub(commit.owner_paused_for) >= shared.settings.stall_timeout
+                && commit.tries.put_off_for >= shared.settings.stall_timeout / 2;
             let is_round_over = self.round.is_over(shared, shared.now - commit.since);
             let is_last_to_try = commit.has_failed && is_round_over;
             let may_pass_on = commit.offers == 0 && !is_round_over && !is_overdue;
@@ -168,7 +174,7 @@ impl Query {
     }
 
     pub fn handle_committed(&mut self, shared: &mut Shared, outcome: CommitOutcome) {
-        let patience = self.patience(shared);
+        let (patience, claim_time) = (self.patience(shared), self.claim_time());
         let is_awaited = |it: &&mut Commit| matches!(it.turn, Turn::Trying { .. }) && self.phase == Phase::Committing;
         let Some(commit) = self.commit.as_mut().filter(is_awaited) else { return };
         let pause = ((shared.now - commit.since) / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
@@ -194,7 +200,9 @@ impl Query {
                 if !is_ledgers_fault {
                     commit.tries.put_off_for += pause;
                 }
-                let offer = OFFER.ceiling(commit.offers);
+                // An offer that says that nothing was sent ends with the pause, which must therefore outlast a claim.
+                let offer =
+                    OFFER.ceiling(commit.offers) + if commit.tries.in_doubt { Duration::ZERO } else { claim_time };
                 (commit.has_failed, commit.has_unrecorded_try) = (true, true);
                 commit.offers += u32::from(is_offered);
                 let until = shared.now + if is_offered { offer } else { pause };

@@ -23,6 +23,11 @@ use crate::owner::Shared;
 const PATIENCE: Backoff = Backoff::from_millis(3_000, 30_000);
 /// Those that have yet to try may be unable even to read the log. After this many times its patience, an owner asks all again.
 const UNTAKEN_FACTOR: u32 = 20;
+/// A handover takes this many calls to the ledger: the heartbeat's write, a peer's reads of the heartbeats and of the log,
+/// its claim, and the waits between them.
+const CALLS_PER_CLAIM: u32 = 6;
+/// A longer call was an outage, and says nothing of the next.
+const SLOWEST_CALL: Duration = Duration::from_secs(4);
 
 /// How far a query has got on its way round the coordinators.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,9 +57,15 @@ pub(in crate::owner) struct Offer {
 }
 
 impl Query {
-    /// `None` if there is nobody to hand over to.
+    /// Returns how long this owner tries before it offers the query, or `None` if there is nobody to hand over to.
     pub(super) fn patience(&self, shared: &Shared) -> Option<Duration> {
-        (!shared.pressure.peers.is_empty()).then(|| PATIENCE.ceiling(self.round.number))
+        let patience = PATIENCE.ceiling(self.round.number).saturating_sub(self.claim_time()).max(PATIENCE.ceiling(0));
+        (!shared.pressure.peers.is_empty()).then_some(patience)
+    }
+
+    /// Returns how long a peer needs to take an offer, at the ledger's present speed.
+    pub(super) fn claim_time(&self) -> Duration {
+        self.writer.latency().min(SLOWEST_CALL) * CALLS_PER_CLAIM
     }
 
     pub fn offer_to_peers(&self, shared: &Shared) -> Option<Offer> {
@@ -91,7 +102,7 @@ impl Query {
     pub(super) fn accept_offer(&mut self, log: &QueryLog, offer: &Offer) {
         self.round = offer.round.clone();
         if let Some((commit, (tries, position))) = self.commit.as_mut().zip(offer.tries) {
-            commit.inherit(tries, position == log.next_position);
+            commit.inherit(tries, position == log.next_position, offer.round.number > 0);
         }
     }
 }

@@ -40,6 +40,7 @@ pub(super) struct Writer {
     /// Since when the record on its way has been one that the store must take, and does not.
     unstored_since: Option<Time>,
     flushed: Time,
+    latency: Duration,
 }
 
 impl Writer {
@@ -55,6 +56,7 @@ impl Writer {
             fenced: false,
             unstored_since: None,
             flushed: Time::default(),
+            latency: Duration::ZERO,
         }
     }
 
@@ -80,6 +82,11 @@ impl Writer {
 
     pub fn unstored_since(&self) -> Option<Time> {
         self.unstored_since
+    }
+
+    /// Returns how long the last record took to write.
+    pub fn latency(&self) -> Duration {
+        self.latency
     }
 
     pub fn is_idle(&self) -> bool {
@@ -134,7 +141,7 @@ impl Writer {
             return Standing::Unchanged;
         }
         match outcome {
-            AppendOutcome::Written => return self.written(),
+            AppendOutcome::Written => return self.written(shared.now),
             AppendOutcome::Unknown | AppendOutcome::Unstored => {
                 self.unstored_since = (outcome == AppendOutcome::Unstored).then_some(self.flushed);
                 // Such a record never gets as far as the ledger, and so meets no conflict there.
@@ -158,7 +165,8 @@ impl Writer {
         Standing::Unchanged
     }
 
-    fn written(&mut self) -> Standing {
+    fn written(&mut self, now: Time) -> Standing {
+        self.latency = now - self.flushed;
         self.next_position += 1;
         (self.retry_at, self.unstored_since) = (None, None);
         let record = self.in_flight.take().expect("checked by the caller");
