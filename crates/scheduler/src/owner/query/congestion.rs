@@ -37,7 +37,7 @@ impl Query {
         let state = self.congestion.entry(stage).or_insert(State::Flowing { lost_in_a_row: 0 });
         let is_too_many = |lost| {
             lost >= LEAST_STREAK
-                && self.graph.inputs(stage).any(|it| it.need().restores() && it.need().loses_readers())
+                && self.graph.inputs(stage).any(|it| it.exchange.restores() && it.exchange.demand.loses_readers)
                 && lost >= self.attempts.iter().filter(|(id, _)| id.task.stage == stage).count()
         };
         *state = match *state {

@@ -193,7 +193,7 @@ impl Query {
     /// Makes sure that the worker can find all that `consumer` reads.
     pub(super) fn send_locations(&mut self, shared: &mut Shared, consumer: StageId, worker: NodeId) {
         for &input in &self.graph[consumer].definition().clone().inputs {
-            if let Some(locations) = self.graph[input].add_reader(worker, &shared.fleet) {
+            if let Some(locations) = self.graph[input].exchange.add_reader(worker, &shared.fleet) {
                 self.orders.locate(&mut shared.fleet, worker, locations);
             }
         }
@@ -204,7 +204,7 @@ impl Query {
         let definition = stage.definition();
         let history = |input: &StageState| input.history().expect("a ready stage's inputs have a history");
         let save_first = self.context().durability == Durability::WriteThrough
-            || stage.saves_first()
+            || stage.exchange.saves_first()
             || self.saves_before_report(shared.now, stage, id.task.index);
         let mut task = definition.tasks[id.task.index as usize].clone();
         if piece == Some(0) && Sabotage::Pieces.is_on(shared.settings.sabotage) {

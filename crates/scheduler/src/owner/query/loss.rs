@@ -1,16 +1,19 @@
 //! What is lost when a worker or an output goes. Only the facts change here; lineage draws the consequences.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use holdfast_protocol::{
     AttemptEnd, AttemptId, Durability, ErrorCode, Lane, MarkKind, Miss, MissReason, NodeId, QueryError,
 };
 
-use super::graph::{COMPLAINT_LASTS, Remains, Winner};
+use super::exchange::{COMPLAINT_LASTS, Remains, Winner};
+use super::refusals::SPELL_ENDS_AFTER;
+use super::stall::Repair;
 use super::{Phase, Query};
-use crate::Event;
 use crate::owner::Shared;
 use crate::owner::triage::Concern;
+use crate::{Event, Time};
 
 /// A live holder that some reader cannot reach is asked to save its output. It may go this long without saving anything:
 /// most often its link is only full, and a rebuild would fill more.
@@ -56,7 +59,7 @@ impl Query {
             self.recorder.mark(shared.now, churn.mark(), Some(worker));
         }
         self.checkpoints.note_news();
-        self.restores.move_from(worker);
+        self.graph.exchanges().for_each(|it| it.call_off_restores_on(worker));
         match churn {
             Churn::Drained | Churn::Dead => self.lose_worker(shared, worker, churn),
             Churn::Suspected => self.suspect_worker(shared, worker),
@@ -72,7 +75,7 @@ impl Query {
     }
 
     pub fn handle_revived(&mut self, worker: NodeId) {
-        self.graph.review_holder(worker);
+        self.graph.exchanges().for_each(|it| it.review_holder(worker));
     }
 
     /// A second attempt costs a dashboard less than the wait to learn whether its worker has gone.
@@ -85,7 +88,7 @@ impl Query {
 
     /// What runs there may never end.
     pub fn handle_set_aside(&mut self, worker: NodeId) {
-        self.restores.move_from(worker);
+        self.graph.exchanges().for_each(|it| it.call_off_restores_on(worker));
         for id in self.attempts.select(|_, attempt| attempt.worker == worker) {
             self.attempts.mark_straggler(id);
         }
@@ -94,7 +97,11 @@ impl Query {
     fn depends_on(&self, worker: NodeId) -> bool {
         let only_there = |winner: &Winner| winner.holder() == Some(worker) && !winner.is_saved();
         self.attempts.has_any_on(worker)
-            || self.graph.stages().iter().any(|stage| stage.need().is_wanted() && stage.winners().any(only_there))
+            || self
+                .graph
+                .stages()
+                .iter()
+                .any(|stage| stage.exchange.demand.is_wanted && stage.winners().any(only_there))
     }
 
     fn suspect_worker(&mut self, shared: &Shared, worker: NodeId) {
@@ -102,7 +109,7 @@ impl Query {
         if let Some(launched) = launches.max().filter(|_| !shared.fleet.is_draining(worker)) {
             self.poison.note_loss(shared.now, launched);
         }
-        self.graph.review_holder(worker);
+        self.graph.exchanges().for_each(|it| it.review_holder(worker));
     }
 
     fn lose_worker(&mut self, shared: &mut Shared, worker: NodeId, churn: Churn) {
@@ -115,7 +122,7 @@ impl Query {
                 self.search.suppose_saved(shared, id);
             }
         }
-        self.graph.forget_reader(worker);
+        self.graph.exchanges().for_each(|it| it.forget_reader(worker));
         self.orders.forget_worker(worker);
         self.adoption.forget(worker);
         self.last_saves.remove(&worker);
@@ -131,7 +138,7 @@ impl Query {
     }
 
     pub(super) fn lose_copy(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId) {
-        match self.graph[id.task.stage].lose_copy(id, worker) {
+        match self.graph[id.task.stage].exchange.lose_copy(id, worker) {
             Some(Remains::Saved) => self.checkpoints.note_news(),
             Some(Remains::Nothing(winner)) => self.bury(shared, &winner),
             None => {}
@@ -139,7 +146,7 @@ impl Query {
     }
 
     fn lose_output(&mut self, shared: &mut Shared, id: AttemptId) {
-        if let Some(winner) = self.graph[id.task.stage].lose_output(id) {
+        if let Some(winner) = self.graph[id.task.stage].exchange.lose_output(id) {
             self.bury(shared, &winner);
         }
     }
@@ -179,6 +186,82 @@ impl Query {
         }
     }
 
+    pub fn handle_doomed(&mut self, shared: &mut Shared, worker: NodeId, outputs: Vec<AttemptId>, deadline: Time) {
+        for id in outputs {
+            match self.graph.winner(id).filter(|it| it.holder() == Some(worker) && !it.is_saved()) {
+                // No other attempt can stand in for it, so it is worth a try.
+                Some(winner) if self.graph[id.task.stage].is_volatile() => {
+                    self.orders.save(&mut shared.fleet, [winner])
+                }
+                Some(_) => self.graph[id.task.stage].exchange.note_doomed(id, deadline),
+                None => {}
+            }
+        }
+        self.replace_doomed(shared);
+    }
+
+    pub(super) fn replace_doomed(&mut self, shared: &mut Shared) {
+        for stage in self.graph.ids() {
+            let wanted_for = self.graph.wanted_for(stage, shared.fleet.placement.slots());
+            let given_up = self.graph[stage].exchange.give_up_doomed(shared.now, wanted_for);
+            (0..given_up).for_each(|_| shared.counters.count(Event::OutputDoomed));
+        }
+    }
+
+    /// An earlier owner may have asked for it.
+    pub fn handle_restored(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId) {
+        self.orders.add_worker(worker);
+        self.restorer.note_restored(shared, &mut self.graph, worker, id);
+        if let Some(rivals) = self.graph.exchange_of(id).and_then(|it| it.note_restored(&shared.fleet, id, worker)) {
+            shared.counters.count(Event::OutputRestored);
+            self.note_repair(shared, Repair::Restored(id.task));
+            self.refusals.note_served(id);
+            rivals.into_iter().for_each(|rival| self.orders.discard(&mut shared.fleet, rival, vec![id]));
+        } else if !self.graph.winner(id).is_some_and(|winner| winner.has_copy_on(worker)) {
+            self.orders.discard(&mut shared.fleet, worker, vec![id]);
+        }
+    }
+
+    /// The output is asked for again, until `refusals` gives it up.
+    pub fn handle_restore_refused(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId) {
+        let Some(exchange) = self.graph.exchange_of(id) else { return };
+        let Some(restore) = exchange.end_restore(id, worker) else { return };
+        exchange.stale = true;
+        shared.counters.count(Event::RestoreRefused);
+        self.restorer.note_refusal(shared.now, worker);
+        if exchange.is_left_to_store(id, &shared.fleet) {
+            self.doubt_save(shared, worker, id, restore.started..shared.now + SPELL_ENDS_AFTER);
+        }
+    }
+
+    pub fn handle_dropped(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId) {
+        let Some(exchange) = self.graph.exchange_of(id) else { return };
+        let was_restoring = exchange.end_restore(id, worker).is_some();
+        let copy = exchange.winner(id).filter(|winner| !was_restoring && winner.has_copy_on(worker));
+        let had_copy = copy.is_some();
+        // If it was evicted, it must not go round a fleet of full disks.
+        if was_restoring || (copy.is_some_and(Winner::is_saved) && exchange.demand.is_wanted) {
+            self.restorer.note_failure(shared.now, worker);
+            if exchange.note_restore_failed(shared.now, id) && was_restoring {
+                shared.counters.count(Event::RestoreFailed);
+            }
+        }
+        if had_copy {
+            self.lose_copy(shared, worker, id);
+        }
+    }
+
+    /// The store has refused a winner to this worker from the start of `span`, and is taken to do so until its end.
+    fn doubt_save(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId, span: Range<Time>) {
+        shared.triage.note_concern(worker, Concern::Own);
+        if self.refusals.note(shared, &self.graph, (worker, id), span, self.is_irreplaceable(id)) {
+            self.note_repair(shared, Repair::GaveUp(id.task));
+            self.replace_save(shared, id);
+        } else {
+            self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, format!("{id} cannot be read back")));
+        }
+    }
+
     pub(super) fn lose_saved(&mut self, shared: &mut Shared, id: AttemptId) {
         shared.counters.count(Event::StoreCopyLost);
         self.search.rule_out(id);
@@ -187,14 +270,14 @@ impl Query {
 
     /// An output that published pages rest on cannot be made again, so while a holder has it, that saves it once more.
     /// It counts as saved meanwhile: if the holder goes too, the readers' next complaint is the end of it.
-    pub(super) fn replace_save(&mut self, shared: &mut Shared, id: AttemptId) {
+    fn replace_save(&mut self, shared: &mut Shared, id: AttemptId) {
         let holder = self.graph.winner(id).and_then(Winner::holder).filter(|_| self.is_irreplaceable(id));
         let Some(holder) = holder else { return self.lose_saved(shared, id) };
         self.orders.save_again(&mut shared.fleet, holder, id);
         self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, format!("the store does not keep {id}")));
     }
 
-    pub(super) fn is_irreplaceable(&self, id: AttemptId) -> bool {
+    fn is_irreplaceable(&self, id: AttemptId) -> bool {
         self.graph[id.task.stage].is_volatile() && self.publication.has_begun()
     }
 
@@ -203,7 +286,7 @@ impl Query {
         let is_live = |winner: &&Winner| winner.holder().is_some_and(|holder| !shared.fleet.is_suspect(holder));
         let Some(winner) = self.graph.winner(id).filter(is_live) else { return };
         if winner.is_saved() {
-            return self.graph[id.task.stage].repeat_location(id);
+            return self.graph[id.task.stage].exchange.repeat_location(id);
         }
         let holder = winner.holder().expect("it is live");
         let limit = match shared.fleet.sickness(holder) {
@@ -211,7 +294,7 @@ impl Query {
             None => (shared.settings.stall_timeout / DOUBT_PARTS_OF_STALL).clamp(DOUBT_LIMIT_IF_SICK, DOUBT_LIMIT),
         };
         let is_saving = self.last_saves.get(&holder).is_some_and(|&at| shared.now - at < limit);
-        match self.graph[id.task.stage].doubt_holder(shared.now, id) {
+        match self.graph[id.task.stage].exchange.doubt_holder(shared.now, id) {
             None => {
                 shared.counters.count(Event::HolderDoubted);
                 self.orders.save(&mut shared.fleet, self.graph.winner(id));

@@ -8,16 +8,16 @@
 //!
 //! | part | what it knows |
 //! |---|---|
-//! | `graph` | The stages, their tasks and outputs; by lineage, which must run and which must be kept |
+//! | `graph` | The stages and their tasks; by lineage, which must run and which outputs must be kept |
+//! | `exchange` | Where each output of a stage is, and what its readers are told |
 //! | `attempts` | What is running, and where |
 //! | `homes` | Which worker has the data of each scan's task, or is fetching it |
 //! | `breadths` | Which workers a stage of small tasks keeps to |
 //! | `speeds` | How fast each worker runs each stage |
 //! | `trees` | Through which workers each reads a broadcast |
-//! | `restores` | Who is about to serve a saved output whose holder has gone |
+//! | `restores` | When saved outputs get new holders, and how many at once |
 //! | `congestion` | Which stages run only a few readers at a time, so that those finish before their workers go |
 //! | `refusals` | Which saved outputs the store will not give, and how long to wait for them |
-//! | `doomed` | Which outputs will go with a worker that has a notice, and when to make them again |
 //! | `search` | What the store has that nobody has told of |
 //! | `planning` | When more stages are defined |
 //! | `pages` | When pages are published |
@@ -48,7 +48,6 @@
 //! | `stragglers` | Which attempts may never end, and need a speculative one? |
 //! | `loss` | What is lost when a worker or an output goes? |
 //! | `pieces` | Which lost tasks are made again in pieces, by many workers? |
-//! | `releases` | Which saved outputs may be deleted already? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
 //! | `handover` | When does its owner offer it to the other coordinators? |
 //! | `takeover` | How does a new owner carry on? |
@@ -64,8 +63,8 @@ mod breadth;
 mod checkpoints;
 mod commit;
 mod congestion;
-mod doomed;
 mod ending;
+mod exchange;
 mod flow;
 mod graph;
 mod handover;
@@ -87,7 +86,6 @@ mod probation;
 mod recorder;
 mod refusals;
 mod relays;
-mod releases;
 mod restores;
 mod riding;
 mod search;
@@ -122,7 +120,6 @@ use self::breadth::Breadths;
 use self::checkpoints::Checkpoints;
 use self::commit::Commit;
 use self::congestion::Congestion;
-use self::doomed::Doomed;
 use self::flow::Flow;
 pub(super) use self::flow::READER_GONE_AFTER;
 use self::graph::Graph;
@@ -138,7 +135,7 @@ use self::planning::Planning;
 use self::poison::PoisonBackoff;
 use self::recorder::ProfileRecorder;
 use self::refusals::Refusals;
-use self::restores::Restores;
+use self::restores::Restorer;
 use self::search::Search;
 use self::speeds::Speeds;
 use self::stall::Stall;
@@ -184,10 +181,9 @@ pub(super) struct Query {
     /// The last stage whose tasks the convoys have been told of.
     offered: Option<StageId>,
     trees: relays::Trees,
-    restores: Restores,
+    restorer: Restorer,
     refusals: Refusals,
     congestion: Congestion,
-    doomed: Doomed,
     /// When each worker last saved an output that it held.
     last_saves: BTreeMap<NodeId, Time>,
     search: Search,
@@ -239,10 +235,9 @@ impl Query {
             graph: Graph::default(),
             attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),
             trees: relays::Trees::default(),
-            restores: Restores::default(),
+            restorer: Restorer::default(),
             refusals: Refusals::default(),
             congestion: Congestion::default(),
-            doomed: Doomed::default(),
             last_saves: BTreeMap::new(),
             search: Search::default(),
             homes: Homes::default(),

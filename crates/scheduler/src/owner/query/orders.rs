@@ -8,7 +8,7 @@ use holdfast_protocol::{
     ToWorker,
 };
 
-use super::graph::Winner;
+use super::exchange::Winner;
 use crate::owner::fleet::Fleet;
 
 #[derive(Debug)]

@@ -8,7 +8,7 @@ use holdfast_protocol::{
 
 use super::attempts::Running;
 use super::blame::unconfirmed;
-use super::graph::Winner;
+use super::exchange::Winner;
 use super::stall::{Repair, patience_with_store};
 use super::{Phase, Query};
 use crate::owner::Shared;
@@ -218,7 +218,7 @@ impl Query {
             if winner.holder().is_some_and(|holder| shared.fleet.is_draining(holder)) {
                 self.checkpoints.note_news();
             }
-            self.graph.note_saved(shared.now, save);
+            self.graph.note_saved(shared.now, &shared.fleet, save);
         }
         self.recorder.bill(TaskMetrics { store_puts, ..TaskMetrics::default() });
     }

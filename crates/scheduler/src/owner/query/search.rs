@@ -8,12 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_protocol::{Attempt, AttemptId, Bundled, Epoch, Listing, Output, QueryId, Save, StageId, TaskId};
+use holdfast_protocol::{Attempt, AttemptId, Bundled, Epoch, Listing, QueryId, Save, StageId, TaskId};
 
-use super::Query;
 use super::graph::Graph;
 use crate::owner::{Action, Shared};
-use crate::{Event, Sabotage, Time};
+use crate::{Sabotage, Time};
 
 /// A query waits for an answer of the store for this part of its age, since its age is the most that it could lose.
 const WAIT_PARTS_OF_AGE: u32 = 10;
@@ -152,82 +151,54 @@ impl Search {
         (self.stale, self.has_new_need) = (false, true);
     }
 
-    fn note_answer(&mut self) {
-        if let Request::Listing { asked } = std::mem::take(&mut self.request) {
-            self.list_from.take_if(|from| *from <= asked);
-        }
-        (self.unanswered_since, self.overdue, self.stale) = (None, false, true);
-    }
-}
-
-impl Query {
-    pub fn handle_listed(&mut self, shared: &mut Shared, Listing { mut outputs, mut crashes }: Listing) {
-        if !matches!(self.search.request, Request::Listing { .. }) {
-            return;
-        }
-        shared.counters.count(Event::StoreSearched);
-        self.search.note_answer();
+    /// Takes the listing that was asked for, if any was, and leaves in it only what can be of use to this `epoch`.
+    /// Returns the outputs that were adopted on the log's word, and that the store does not have.
+    pub fn note_listing(&mut self, graph: &Graph, epoch: Epoch, listing: &mut Listing) -> Option<BTreeSet<AttemptId>> {
+        let Request::Listing { asked } = self.request else { return None };
+        self.list_from.take_if(|from| *from <= asked);
+        self.note_answer();
         // The others were made by another run under this id, from a plan that this log may not have.
-        outputs.retain(|save| save.id.attempt.epoch.timeline() == self.epoch().timeline());
-        crashes.retain(|id| id.attempt.epoch.timeline() == self.epoch().timeline());
+        let Listing { outputs, crashes } = listing;
+        outputs.retain(|save| save.id.attempt.epoch.timeline() == epoch.timeline());
+        crashes.retain(|id| id.attempt.epoch.timeline() == epoch.timeline());
         let alone: BTreeSet<_> = outputs.iter().filter(|save| save.bundled.is_none()).map(|save| save.id).collect();
-        let mut unlisted = std::mem::take(&mut self.search.expected);
-        for &Save { id, bundled } in &outputs {
+        let mut unlisted = std::mem::take(&mut self.expected);
+        for &Save { id, bundled } in outputs.iter() {
             unlisted.remove(&id);
-            self.note_earlier_attempt(id);
-            if self.graph.task(id.task).is_none()
-                || self.graph[id.task.stage].has_released(id)
-                || self.search.ruled_out.contains(&id)
-            {
-                continue;
-            }
-            if self.graph.winner(id).is_none() {
+            let may_win = graph.task(id.task).is_some() && !graph[id.task.stage].exchange.has_released(id);
+            if may_win && !self.is_ruled_out(id) && graph.winner(id).is_none() {
                 // An output that is both in a bundle and alone may have been saved again, because the bundle is damaged.
-                self.search.leads.insert(id, bundled.filter(|_| !alone.contains(&id)));
+                self.leads.insert(id, bundled.filter(|_| !alone.contains(&id)));
             }
         }
-        outputs.retain(|save| !self.search.ruled_out.contains(&save.id));
-        outputs.chunk_by(Save::shares_object_with).for_each(|saves| self.handle_saved(shared, saves));
-        for id in unlisted {
-            if self.graph.winner(id).is_some_and(|winner| winner.holder().is_none()) {
-                self.lose_saved(shared, id);
-            }
-        }
-        for id in crashes {
-            self.note_earlier_attempt(id);
-            self.handle_crash(shared, id, "its worker left word of that in the store");
-        }
-        self.infer_launches(shared);
+        Some(unlisted)
     }
 
-    /// Each output comes with its report, unless the store has none that is intact.
-    pub fn handle_read(&mut self, shared: &mut Shared, reports: Vec<(AttemptId, Option<Output>)>) {
-        if self.search.request != Request::Reading {
-            return;
+    pub fn is_ruled_out(&self, id: AttemptId) -> bool {
+        self.ruled_out.contains(&id)
+    }
+
+    /// Returns whether reports were asked for.
+    pub fn note_reports(&mut self) -> bool {
+        let was_asked = self.request == Request::Reading;
+        if was_asked {
+            self.note_answer();
         }
-        self.search.note_answer();
-        for (id, report) in reports {
-            // Another attempt has won meanwhile, and may yet be lost.
-            if self.graph.winner(id).is_none()
-                && self.graph.task(id.task).is_some_and(|it| it.is_available(&shared.fleet))
-            {
-                continue;
-            }
-            self.search.leads.remove(&id);
-            // A holder that is only cut off may still save it, so a later listing counts.
-            let Some(output) = report else { continue };
-            self.search.rule_out(id);
-            if self.graph.winner(id).is_some() {
-                self.handle_saved(shared, &[Save { id, bundled: output.bundled }]);
-            } else if self.offer(shared, None, Output { id, saved: true, ..output }) {
-                shared.counters.count(Event::OutputFoundInStore);
-            }
+        was_asked
+    }
+
+    /// The store has no intact report of the output. A holder that is only cut off may still save it, so a later listing counts.
+    pub fn forget_lead(&mut self, id: AttemptId) {
+        self.leads.remove(&id);
+    }
+
+    pub fn note_failure(&mut self, now: Time) {
+        if self.request != Request::None {
+            self.request = Request::Failed { retry_at: now + RETRY_AFTER };
         }
     }
 
-    pub fn handle_search_failed(&mut self, shared: &Shared) {
-        if self.search.request != Request::None {
-            self.search.request = Request::Failed { retry_at: shared.now + RETRY_AFTER };
-        }
+    fn note_answer(&mut self) {
+        (self.request, self.unanswered_since, self.overdue, self.stale) = (Request::None, None, false, true);
     }
 }

@@ -23,7 +23,7 @@ impl Query {
             self.repeat_grants(shared);
             self.insure_choices(shared);
             self.replace_doomed(shared);
-            self.race_late_restores(shared);
+            self.start_restores(shared, true);
         }
     }
 
@@ -47,7 +47,7 @@ impl Query {
         if self.phase == Phase::Running {
             self.search.advance(shared, self.orders.query(), &self.graph);
             self.inform_adopted(shared);
-            self.start_restores(shared);
+            self.start_restores(shared, false);
             self.send_patches(shared);
             self.ask_planner(shared);
             self.review_standing(shared);

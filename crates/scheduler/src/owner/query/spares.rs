@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 
 use holdfast_protocol::{Hold, StageId};
 
-use super::Query;
-use super::graph::{StageState, Winner};
+use super::exchange::Winner;
+use super::graph::{Graph, StageState};
 use crate::owner::Shared;
 
 /// Work costs about this part as much beside busy readers as it does while they all wait for it. So it pays once so many
@@ -33,23 +33,22 @@ impl Spares {
         self.is_given_up |= is_early;
         is_early
     }
-}
 
-impl Query {
     /// Returns the stages that lack outputs which the next loss is likely to call for.
-    pub(super) fn spares_to_remake(&self, shared: &Shared) -> BTreeSet<StageId> {
+    pub fn to_remake(&self, shared: &Shared, graph: &Graph) -> BTreeSet<StageId> {
         let mut spares = BTreeSet::new();
-        if self.spares.is_given_up {
+        if self.is_given_up {
             return spares;
         }
-        let is_being_read = |it: &&StageState| it.need().is_wanted() && it.tally().has_finished() && !it.is_volatile();
-        for stage in self.graph.stages().iter().filter(is_being_read) {
-            for (input, read) in self.graph.inputs(stage.id()).zip(&stage.definition().tasks[0].reads) {
+        let is_being_read =
+            |it: &&StageState| it.exchange.demand.is_wanted && it.tally().has_finished() && !it.is_volatile();
+        for stage in graph.stages().iter().filter(is_being_read) {
+            for (input, read) in graph.inputs(stage.id()).zip(&stage.definition().tasks[0].reads) {
                 if read.producers.len() == input.tasks().len()
                     && !input.is_volatile()
                     && input.hold() != Hold::Released
                     && input.tasks().iter().any(|task| !task.is_available(&shared.fleet))
-                    && self.expected_losses(shared, stage) >= LEAST_EXPECTED_LOSSES
+                    && expected_losses(shared, graph, stage) >= LEAST_EXPECTED_LOSSES
                 {
                     spares.insert(input.id());
                 }
@@ -57,11 +56,12 @@ impl Query {
         }
         spares
     }
+}
 
-    /// Returns how many workers with unsaved outputs of the stage are likely to vanish before its readers finish.
-    fn expected_losses(&self, shared: &Shared, stage: &StageState) -> f64 {
-        let holders: BTreeSet<_> = stage.winners().filter(|it| !it.is_saved()).filter_map(Winner::holder).collect();
-        let worker_seconds = holders.len() as f64 * self.wanted_for(shared, stage.id()).as_secs_f64();
-        worker_seconds / f64::from(shared.losses.risk().loss_every_s.max(1))
-    }
+/// Returns how many workers with unsaved outputs of the stage are likely to vanish before its readers finish.
+fn expected_losses(shared: &Shared, graph: &Graph, stage: &StageState) -> f64 {
+    let holders: BTreeSet<_> = stage.winners().filter(|it| !it.is_saved()).filter_map(Winner::holder).collect();
+    let worker_seconds =
+        holders.len() as f64 * graph.wanted_for(stage.id(), shared.fleet.placement.slots()).as_secs_f64();
+    worker_seconds / f64::from(shared.losses.risk().loss_every_s.max(1))
 }

@@ -157,11 +157,6 @@ impl Estimator<'_> {
         link.rate(self.usual_bytes_per_s()).max(1.0)
     }
 
-    /// Returns the speed of the worker's link, as a multiple of the usual speed.
-    pub fn relative_link_speed(&self, worker: NodeId) -> f64 {
-        self.bytes_per_s(worker) / self.usual_bytes_per_s()
-    }
-
     /// Returns an empty backlog. A worker that has not been measured is taken to have the usual speed.
     pub fn backlog(&self, worker: NodeId, slots: u32) -> Backlog {
         let (speed, slots) = (self.speeds.workers.get(&worker).copied().unwrap_or_default(), slots.max(1));

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptId, Entry, Epoch, Generation, Hold, Holding, NodeId, Output, Piece, QueryLog, StageId, ToWorker,
+    AttemptId, Entry, Epoch, Generation, Hold, Holding, Listing, NodeId, Output, Piece, QueryLog, Save, StageId,
+    ToWorker,
 };
 
 use super::flow::Flow;
@@ -125,7 +126,7 @@ impl Query {
             let id = output.id;
             if self.offer(shared, None, output) {
                 shared.counters.count(Event::SavedOutputAdopted);
-                self.graph[id.task.stage].note_recorded(id);
+                self.graph[id.task.stage].exchange.note_recorded(id);
                 if !self.graph[id.task.stage].is_result() {
                     self.search.expect(id);
                 }
@@ -145,7 +146,7 @@ impl Query {
         }
     }
 
-    pub(super) fn note_earlier_attempt(&mut self, id: AttemptId) {
+    fn note_earlier_attempt(&mut self, id: AttemptId) {
         if id.attempt.epoch < self.epoch() {
             self.attempts.note_inherited(id.attempt.number);
             self.graph.note_launched(id.task);
@@ -153,7 +154,7 @@ impl Query {
     }
 
     /// Only the number of launches is recorded, but tasks start roughly in order and after their inputs.
-    pub(super) fn infer_launches(&mut self, shared: &Shared) {
+    fn infer_launches(&mut self, shared: &Shared) {
         let mut wholly_run = BTreeSet::<StageId>::new();
         for id in self.graph.ids().rev() {
             let stage = &self.graph[id];
@@ -201,9 +202,11 @@ impl Query {
 
     pub fn await_inventory(&mut self, worker: NodeId, round: u64) -> Epoch {
         self.adoption.awaited.insert(worker, round);
-        self.restores.move_from(worker);
         self.attempts.doubt(worker);
-        self.graph.forget_reader(worker);
+        for exchange in self.graph.exchanges() {
+            exchange.call_off_restores_on(worker);
+            exchange.forget_reader(worker);
+        }
         self.epoch()
     }
 
@@ -246,7 +249,7 @@ impl Query {
 
     fn adopt_output(&mut self, shared: &mut Shared, worker: NodeId, output: Output) {
         if self.graph.winner(output.id).is_some() {
-            self.graph[output.id.task.stage].note_copy(&shared.fleet, worker, &output);
+            self.graph[output.id.task.stage].exchange.note_copy(&shared.fleet, worker, &output);
         } else if self.offer(shared, Some(worker), output) {
             shared.counters.count(Event::OutputAdopted);
         }
@@ -275,6 +278,51 @@ impl Query {
         }
         self.graph.open_inputs(id.task.stage);
         self.adoption.uninformed.insert((id.task.stage, worker));
+    }
+
+    pub fn handle_listed(&mut self, shared: &mut Shared, mut listing: Listing) {
+        let Some(unlisted) = self.search.note_listing(&self.graph, self.epoch(), &mut listing) else { return };
+        let Listing { mut outputs, crashes } = listing;
+        shared.counters.count(Event::StoreSearched);
+        outputs.iter().for_each(|save| self.note_earlier_attempt(save.id));
+        outputs.retain(|save| !self.search.is_ruled_out(save.id));
+        outputs.chunk_by(Save::shares_object_with).for_each(|saves| self.handle_saved(shared, saves));
+        for id in unlisted {
+            if self.graph.winner(id).is_some_and(|winner| winner.holder().is_none()) {
+                self.lose_saved(shared, id);
+            }
+        }
+        for id in crashes {
+            self.note_earlier_attempt(id);
+            self.handle_crash(shared, id, "its worker left word of that in the store");
+        }
+        self.infer_launches(shared);
+    }
+
+    /// Each output comes with its report, unless the store has none that is intact.
+    pub fn handle_read(&mut self, shared: &mut Shared, reports: Vec<(AttemptId, Option<Output>)>) {
+        if !self.search.note_reports() {
+            return;
+        }
+        for (id, report) in reports {
+            let has_won = self.graph.winner(id).is_some();
+            // Another attempt has won meanwhile, and may yet be lost.
+            if !has_won && self.graph.task(id.task).is_some_and(|it| it.is_available(&shared.fleet)) {
+                continue;
+            }
+            self.search.forget_lead(id);
+            let Some(output) = report else { continue };
+            self.search.rule_out(id);
+            if has_won {
+                self.handle_saved(shared, &[Save { id, bundled: output.bundled }]);
+            } else if self.offer(shared, None, Output { id, saved: true, ..output }) {
+                shared.counters.count(Event::OutputFoundInStore);
+            }
+        }
+    }
+
+    pub fn handle_search_failed(&mut self, shared: &Shared) {
+        self.search.note_failure(shared.now);
     }
 
     /// Queues shuffle locations for the attempts whose tasks are no longer deferred. A deferred task wants no input, and

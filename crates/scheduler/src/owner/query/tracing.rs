@@ -3,19 +3,18 @@
 use holdfast_protocol::{AttemptEnd, AttemptId, Durability, Hold};
 
 use super::attempts::Running;
-use super::{Phase, Query, branches};
+use super::{Phase, Query, branches, restores};
 use crate::Event;
 use crate::owner::Shared;
 
 impl Query {
     pub(super) fn is_stale(&self) -> bool {
-        self.graph.is_stale() || self.attempts.is_stale() || self.restores.is_stale() || self.search.is_stale()
+        self.graph.is_stale() || self.attempts.is_stale() || self.search.is_stale()
     }
 
     pub(super) fn trace_lineage(&mut self, shared: &mut Shared) {
         self.graph.begin_review();
         self.attempts.begin_review();
-        self.restores.begin_review();
         self.search.begin_review();
         self.find_missing(shared);
         while let Some(broken) = self.graph.broken_choice()
@@ -37,8 +36,7 @@ impl Query {
         for stage in self.graph.ids() {
             let under_way = self.attempts.reliable(&self.graph[stage], &shared.fleet);
             self.cut_lost_tasks(shared, stage, &under_way);
-            self.graph.queue_missing(shared.now, stage, &under_way, &shared.fleet);
-            self.graph[stage].queue_restores(shared.now, &shared.fleet, shared.settings.restore_for_readers);
+            self.graph.queue_missing(shared, stage, &under_way);
             self.choose_winners(shared, stage);
         }
         self.postponed = branches::postponed_stages(&self.graph, &self.attempts, shared.fleet.placement.slots());
@@ -56,14 +54,24 @@ impl Query {
         // A task with an attempt under way needs its inputs, whatever the store may have.
         let is_coming = |task| self.attempts.of(task).any(|(_, attempt)| attempt.is_reliable(&shared.fleet));
         let is_sought = |task| self.search.awaits(task) && !is_coming(task);
-        self.spares.remaking = self.spares_to_remake(shared);
+        self.spares.remaking = self.spares.to_remake(shared, &self.graph);
         self.graph.find_missing(&self.planning.open().collect(), &self.spares.remaking, &shared.fleet, is_sought);
+    }
+
+    /// `is_review` also has the restores that are late raced, which takes a pass over all that are under way.
+    pub(super) fn start_restores(&mut self, shared: &mut Shared, is_review: bool) {
+        let reserved = self.reserved_links(shared);
+        let view = restores::View { attempts: &self.attempts, postponed: &self.postponed, zone: self.zone, reserved };
+        self.restorer.start(shared, &mut self.graph, &view, &mut self.orders);
+        if is_review {
+            self.restorer.race_late(shared, &mut self.graph, &view, &mut self.orders);
+        }
     }
 
     pub(super) fn send_patches(&mut self, shared: &mut Shared) {
         for stage in self.graph.ids() {
             if !self.holds_back_readers(stage)
-                && let Some((patch, readers)) = self.graph[stage].take_patch(shared.now, &shared.fleet)
+                && let Some((patch, readers)) = self.graph[stage].exchange.take_patch(shared.now, &shared.fleet)
             {
                 readers.iter().for_each(|&worker| self.orders.locate(&mut shared.fleet, worker, patch.clone()));
             }

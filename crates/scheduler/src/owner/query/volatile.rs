@@ -14,7 +14,8 @@ use std::time::Duration;
 use holdfast_protocol::{AttemptEnd, Entry, ErrorCode, MarkKind, QueryError, StageId};
 
 use super::Query;
-use super::graph::{StageState, Winner};
+use super::exchange::Winner;
+use super::graph::StageState;
 use crate::owner::Shared;
 use crate::policy::UPLOAD_BYTES_PER_US;
 use crate::{Event, Sabotage, Time};

@@ -2,7 +2,7 @@
 
 use holdfast_protocol::{Choice, Generation, StageId};
 
-use super::{Graph, StageState, TaskState, Winner};
+use super::{Graph, StageState, Winner};
 use crate::Time;
 
 impl Graph {
@@ -16,6 +16,7 @@ impl Graph {
             let basis = self.inputs(id).try_fold(Generation::default(), |basis, it| Some(basis.max(it.history()?)));
             self[id].basis = basis;
             self[id].choice.take_if(|(choice, _)| Some(choice.basis) != basis);
+            self[id].exchange.history = self[id].history();
         }
     }
 
@@ -24,7 +25,7 @@ impl Graph {
         for choice in choices {
             self.newest_generation = self.newest_generation.max(choice.generation);
             if let Some(stage) = self.stages.get_mut(choice.stage.index()).filter(|stage| stage.is_volatile()) {
-                stage.tasks.iter_mut().for_each(TaskState::launch);
+                (0..stage.tasks().len() as u32).for_each(|index| stage.exchange.note_launched(index));
                 stage.choice = Some((choice, 0));
             }
         }
@@ -43,7 +44,7 @@ impl Graph {
         let stage = &self.stages[id.index()];
         let undecided = stage.is_volatile() && stage.choice.is_none() && stage.need.missing() == 0;
         // A stage that nothing reads has nothing missing, however little of it has been made.
-        let undecided = undecided && stage.winners().count() == stage.tasks.len();
+        let undecided = undecided && stage.winners().count() == stage.tasks().len();
         let Some(basis) = stage.basis.filter(|_| undecided) else { return false };
         self.newest_generation.0 += 1;
         let winners = stage.winners().map(|winner| winner.id().attempt).collect();
@@ -93,7 +94,12 @@ impl Graph {
     }
 
     fn reset(&mut self, stages: Vec<StageId>) -> Vec<(StageId, Vec<Winner>)> {
-        let dropped = stages.into_iter().map(|id| (id, self[id].reset())).collect();
+        let reset = |id| {
+            self[id].choice = None;
+            self[id].close();
+            (id, self[id].exchange.roll_back())
+        };
+        let dropped = stages.into_iter().map(reset).collect();
         self.update_bases();
         dropped
     }

@@ -11,14 +11,14 @@ impl Graph {
     pub fn check_invariants(&self) {
         for stage in &self.stages {
             let (id, need) = (stage.id(), &stage.need);
-            let missing = (0..stage.tasks.len() as u32).filter(|&index| need.is_missing(index)).count();
+            let missing = (0..stage.tasks().len() as u32).filter(|&index| need.is_missing(index)).count();
             assert_eq!(missing, need.missing() as usize, "{id:?} miscounts its missing tasks");
             assert!(need.pending().iter().is_sorted_by(|a, b| a < b), "{id:?} has its queue out of order");
             assert!(stage.is_volatile() || stage.choice.is_none(), "{id:?} is repeatable, and has a choice");
             for winner in stage.winners() {
                 assert!(winner.is_saved() || winner.holder().is_some(), "{} is nowhere", winner.id());
-                assert!(winner.is_saved() || !winner.recorded, "{} is recorded, and not saved", winner.id());
-                assert!(stage.accepts(winner.id(), winner.output.basis), "{} is of another history", winner.id());
+                assert!(winner.is_saved() || !winner.is_recorded(), "{} is recorded, and not saved", winner.id());
+                assert!(stage.accepts(winner.id(), winner.output().basis), "{} is of another history", winner.id());
             }
         }
     }

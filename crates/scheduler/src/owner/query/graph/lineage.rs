@@ -7,24 +7,16 @@
 //! A missing task is *deferred* if it must not run for now: its output is being looked for in the store, or it belongs to
 //! a choice that has not been given up. It wants nothing.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Hold, NodeId, Piece, Save, StageId, TaskId};
+use holdfast_protocol::{Hold, NodeId, Piece, StageId, TaskId};
 
-use super::locations::BYTES_PER_STORE_READER;
-use super::winner::RestorePriority;
-use super::{Graph, StageState, Winner};
-use crate::Time;
+use super::{Graph, StageState};
+use crate::owner::Shared;
 use crate::owner::fleet::Fleet;
-use crate::policy::FEW_OUTPUTS;
+use crate::owner::query::exchange::Demand;
 
-/// After a failed restore, readers go to the store for this long before another is tried.
-const RESTORE_AGAIN_AFTER: Duration = Duration::from_secs(10);
-/// A few readers may make so many reads of a stage's saved outputs in all, however small those are.
-const FEW_DIRECT_READS: u64 = 512;
 /// A reader that has gone with so many workers may need longer for its direct reads than a worker lasts.
 const MOST_LOST_READS: u32 = 2;
 
@@ -37,9 +29,8 @@ enum Lack {
 }
 
 /// What lineage has found of one stage.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Need {
-    wanted: bool,
     /// By task.
     lacks: Vec<Lack>,
     /// The deferred ones too.
@@ -47,39 +38,11 @@ pub struct Need {
     pending: VecDeque<u32>,
     /// The pieces that are to be launched of each pending task that is cut.
     pending_pieces: BTreeMap<u32, Vec<u32>>,
-    /// How many tasks have yet to read an average output. Until they are defined, one is assumed for each partition.
-    readers_per_output: u32,
-    /// How many tasks have yet to read any.
-    readers: u32,
-    /// Whether one of those keeps going with its workers.
-    loses_readers: bool,
-    restores: bool,
-    /// The next is the last.
-    to_restore: Vec<(RestorePriority, Save)>,
 }
 
 impl Need {
     pub(super) fn new(tasks: usize) -> Self {
-        let (wanted, missing, pending, pending_pieces, readers_per_output, restores, to_restore) = Default::default();
-        let lacks = vec![Lack::None; tasks];
-        let (readers, loses_readers) = (0, false);
-        Self {
-            wanted,
-            lacks,
-            missing,
-            pending,
-            pending_pieces,
-            readers_per_output,
-            readers,
-            loses_readers,
-            restores,
-            to_restore,
-        }
-    }
-
-    /// Whether anybody needs any of the stage's outputs.
-    pub fn is_wanted(&self) -> bool {
-        self.wanted
+        Self { lacks: vec![Lack::None; tasks], ..Self::default() }
     }
 
     pub fn is_missing(&self, index: u32) -> bool {
@@ -102,23 +65,6 @@ impl Need {
     /// What the next attempt of a pending task is to make.
     pub fn next_piece(&self, index: u32) -> Piece {
         self.pending_pieces.get(&index)?.first().copied()
-    }
-
-    pub(super) fn readers_per_output(&self) -> u32 {
-        self.readers_per_output
-    }
-
-    pub(super) fn readers(&self) -> u32 {
-        self.readers
-    }
-
-    pub fn loses_readers(&self) -> bool {
-        self.loses_readers
-    }
-
-    /// Whether a saved output is restored, rather than have each of its readers go to the store.
-    pub fn restores(&self) -> bool {
-        self.restores
     }
 
     /// Returns whether the task was pending. It stays so while it has other pieces to launch.
@@ -153,7 +99,7 @@ pub struct UnderWay {
 
 /// The tasks of one stage whose outputs are wanted.
 #[derive(Clone, Debug, Default)]
-struct Demand {
+struct Wanted {
     ranges: Vec<Range<u32>>,
     /// Each reader of each output counts once.
     reads: u64,
@@ -161,7 +107,7 @@ struct Demand {
     loses_readers: bool,
 }
 
-impl Demand {
+impl Wanted {
     fn add(&mut self, range: Range<u32>) {
         self.reads += range.len() as u64;
         self.readers += u32::from(!range.is_empty());
@@ -200,35 +146,39 @@ impl Graph {
         fleet: &Fleet,
         is_sought: impl Fn(TaskId) -> bool,
     ) {
-        let mut demands = vec![Demand::default(); self.stages.len()];
+        let mut demands = vec![Wanted::default(); self.stages.len()];
         // The planner may leave a stage behind that nothing reads. It must not keep asking for inputs that are gone.
         let mut is_read = vec![false; self.stages.len()];
         for stage in self.stages.iter_mut().rev() {
             let mut demand = std::mem::take(&mut demands[stage.id().index()]);
+            let tasks = stage.tasks().len();
             let is_root = stage.is_result() || open.contains(&stage.id());
             let matters = is_root || is_read[stage.id().index()];
             stage.definition.inputs.iter().for_each(|input| is_read[input.index()] |= matters);
             // A choice needs every winner, whatever its readers want.
             let awaits_choice = matters && stage.is_volatile() && stage.choice.is_none();
             if is_root || awaits_choice || spares.contains(&stage.id()) {
-                demand.add(0..stage.tasks.len() as u32);
+                demand.add(0..tasks as u32);
             }
             let to_come = if open.contains(&stage.id()) { stage.partitions() } else { 0 };
+            stage.exchange.demand = Demand {
+                is_wanted: !demand.ranges.is_empty(),
+                readers: to_come.max(demand.readers),
+                readers_per_output: to_come.max((demand.reads / tasks as u64) as u32),
+                loses_readers: demand.loses_readers,
+            };
             let need = &mut stage.need;
-            need.wanted = !demand.ranges.is_empty();
-            need.readers_per_output = to_come.max((demand.reads / stage.tasks.len() as u64) as u32);
-            (need.readers, need.loses_readers) = (to_come.max(demand.readers), demand.loses_readers);
             need.missing = 0;
             let mut lacks_first_run = false;
-            for (index, wanted) in demand.into_flags(stage.tasks.len()).into_iter().enumerate() {
+            for (index, wanted) in demand.into_flags(tasks).into_iter().enumerate() {
                 let id = TaskId { stage: stage.definition.id, index: index as u32 };
                 need.lacks[index] = match () {
-                    () if !wanted || stage.tasks[index].is_available(fleet) => Lack::None,
+                    () if !wanted || stage.exchange.tasks()[index].is_available(fleet) => Lack::None,
                     () if stage.choice.is_some() || is_sought(id) => Lack::Deferred,
                     () => Lack::Missing,
                 };
                 need.missing += u32::from(need.lacks[index] != Lack::None);
-                lacks_first_run |= need.lacks[index] != Lack::None && !stage.tasks[index].has_finished();
+                lacks_first_run |= need.lacks[index] != Lack::None && !stage.exchange.tasks()[index].has_finished();
                 if need.lacks[index] == Lack::Missing {
                     for (input, read) in stage.definition.inputs.iter().zip(&stage.definition.tasks[index].reads) {
                         demands[input.index()].add(read.producers.clone());
@@ -236,7 +186,7 @@ impl Graph {
                     }
                 }
             }
-            stage.opened |= need.wanted && !lacks_first_run;
+            stage.opened |= stage.exchange.demand.is_wanted && !lacks_first_run;
         }
         // A task that is being sought wants nothing, which may only hide that a choice is broken. If that were news
         // again afterwards, the store would be listed again, and the same useless lead followed without end.
@@ -245,11 +195,13 @@ impl Graph {
         }
     }
 
-    pub fn queue_missing(&mut self, now: Time, id: StageId, under_way: &UnderWay, fleet: &Fleet) {
+    /// Queues the stage's missing tasks for launches, and its saved outputs for restores.
+    pub fn queue_missing(&mut self, shared: &Shared, id: StageId, under_way: &UnderWay) {
+        let Shared { now, ref fleet, .. } = *shared;
         let stage = &self[id];
         let (mut pending, mut pending_pieces, mut next_retry) = (VecDeque::new(), BTreeMap::new(), None);
         let is_missing = |&index: &u32| stage.need.lacks[index as usize] == Lack::Missing;
-        let allowed = stage.on_trial.filter(is_missing).map_or(0..stage.tasks.len() as u32, |alone| alone..alone + 1);
+        let allowed = stage.on_trial.filter(is_missing).map_or(0..stage.tasks().len() as u32, |alone| alone..alone + 1);
         for index in allowed.filter(is_missing) {
             let not_before = stage.retries(index).not_before();
             if not_before > now {
@@ -269,14 +221,9 @@ impl Graph {
             }
         }
         (self[id].need.pending, self[id].need.pending_pieces) = (pending, pending_pieces);
-        if let Some(at) = next_retry {
+        let next_restore = self[id].exchange.queue_restores(now, fleet, shared.settings.restore_for_readers);
+        for at in next_retry.into_iter().chain(next_restore) {
             self.review_within(now, at - now);
-        }
-    }
-
-    pub fn note_restore_failed(&mut self, now: Time, id: AttemptId) {
-        if self[id.task.stage].note_restore_failed(now, id) {
-            self.review_within(now, RESTORE_AGAIN_AFTER);
         }
     }
 
@@ -290,7 +237,7 @@ impl Graph {
         let (mut insures, mut changes) = (vec![false; self.stages.len()], Vec::new());
         for stage in self.stages.iter_mut().rev() {
             let hold = match () {
-                () if stage.need.wanted => Hold::Needed,
+                () if stage.exchange.demand.is_wanted => Hold::Needed,
                 // A volatile output cannot be made again, and may have to be saved before pages are published.
                 () if stage.is_volatile() || (insures[stage.id().index()] && rebuilds) => Hold::Spare,
                 () => Hold::Released,
@@ -298,11 +245,10 @@ impl Graph {
             if hold != Hold::Released && !stage.is_saved() {
                 stage.definition.inputs.iter().for_each(|input| insures[input.index()] = true);
             }
-            if std::mem::replace(&mut stage.hold, hold) != hold {
-                let holders = stage.winners().flat_map(Winner::copies).collect();
+            if let Some(holders) = stage.exchange.set_hold(hold) {
                 changes.push(HoldChange { stage: stage.id(), hold, holders });
                 if hold == Hold::Released {
-                    stage.release();
+                    stage.close();
                 }
             }
         }
@@ -312,54 +258,6 @@ impl Graph {
 
 impl StageState {
     pub fn missing(&self) -> impl Iterator<Item = TaskId> {
-        (0..self.tasks.len() as u32).filter(|&index| self.need.is_missing(index)).map(|index| self.task_id(index))
-    }
-
-    /// Whether even a few readers would ask too much of the store: each has many outputs to read there, and those are so
-    /// small that the requests cost more than the bytes, or the readers do not last long enough to make them.
-    fn has_costly_direct_reads(&self, fleet: &Fleet) -> bool {
-        let left = self.winners().filter(|it| it.is_left_to_store(fleet));
-        let (outputs, bytes) = left.fold((0, 0), |(outputs, bytes), it| (outputs + 1, bytes + it.output.stored_bytes));
-        let reads = outputs * u64::from(self.need.readers_per_output);
-        let are_many = reads > FEW_DIRECT_READS.max(u64::from(self.need.readers) * FEW_OUTPUTS as u64);
-        let are_small = bytes < reads * BYTES_PER_STORE_READER;
-        match self.need.loses_readers {
-            // Restores do not stop once few reads are left: on a slow store, even those outlast a worker.
-            true => self.need.restores || are_many || (are_small && outputs > FEW_OUTPUTS as u64),
-            // Nor here, or the readers would each fetch the outputs whose restores are still under way.
-            false => (self.need.restores || are_many) && are_small,
-        }
-    }
-
-    /// Lists the saved outputs that need a new holder, if each has at least `for_readers` readers left or direct reads would
-    /// be costly. A holder with a notice still serves, so the next can be ready before it goes.
-    pub fn queue_restores(&mut self, now: Time, fleet: &Fleet, for_readers: u32) {
-        let restores =
-            self.need.readers_per_output >= for_readers || (self.need.wanted && self.has_costly_direct_reads(fleet));
-        let changed = std::mem::replace(&mut self.need.restores, restores) != restores;
-        self.need.to_restore.clear();
-        if !(restores || changed) {
-            return;
-        }
-        for winner in self.tasks.iter_mut().flat_map(|task| task.winners_mut()) {
-            let Some(priority) = winner.review_restore_priority(now, fleet) else { continue };
-            if changed {
-                self.readers.note_change(winner.id().task.index);
-            }
-            if restores && winner.restore_failed.is_none_or(|at| now - at >= RESTORE_AGAIN_AFTER) {
-                self.need.to_restore.push((priority, Save { id: winner.id(), bundled: winner.output.bundled }));
-            }
-        }
-        // Neighbours in a bundle come one after the other, since they can share a request.
-        let place = |save: Save| save.bundled.map(|it| (it.bundle, it.start));
-        self.need.to_restore.sort_by_key(|&(priority, save)| Reverse((priority, place(save))));
-    }
-
-    pub fn next_to_restore(&self) -> Option<(RestorePriority, Save)> {
-        self.need.to_restore.last().copied()
-    }
-
-    pub fn dequeue_restore(&mut self) {
-        self.need.to_restore.pop();
+        (0..self.tasks().len() as u32).filter(|&index| self.need.is_missing(index)).map(|index| self.task_id(index))
     }
 }

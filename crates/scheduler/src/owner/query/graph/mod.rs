@@ -1,19 +1,15 @@
 //! The stages of one query, and all that is known of their tasks and outputs.
 //!
-//! Nothing outside this folder can write a field of it. Each method that changes a fact also notes what has to follow:
-//! a patch for the readers, or another pass of lineage.
+//! Each stage's exchange knows where its outputs are. This folder has what spans stages: which tasks must run, and which
+//! history they belong to. Each method that changes a fact also notes whether lineage has to be traced again.
 
 mod canvass;
 mod choices;
 mod invariants;
 mod lineage;
-mod locations;
-mod outputs;
 mod retries;
 mod stage;
 mod tally;
-mod task;
-mod winner;
 
 use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
@@ -23,11 +19,9 @@ use std::time::Duration;
 use holdfast_protocol::{AttemptId, Generation, Hold, NodeId, Output, Piece, Save, Stage, StageId, TaskId};
 
 pub use self::lineage::UnderWay;
-pub use self::outputs::{COMPLAINT_LASTS, Remains};
 pub use self::retries::Mishap;
 pub use self::stage::StageState;
-pub use self::task::TaskState;
-pub use self::winner::Winner;
+use super::exchange::{Exchange, TaskState, Winner};
 use crate::Time;
 use crate::owner::fleet::Fleet;
 
@@ -84,7 +78,7 @@ impl Graph {
 
     /// Ids come off the wire, so they may name nothing.
     pub fn task(&self, id: TaskId) -> Option<&TaskState> {
-        self.stages.get(id.stage.index())?.tasks.get(id.index as usize)
+        self.stages.get(id.stage.index())?.tasks().get(id.index as usize)
     }
 
     /// Whether there is such a task and piece, and an output of it would be of any use.
@@ -94,7 +88,26 @@ impl Graph {
 
     /// The winner of its task, if that is this output.
     pub fn winner(&self, id: AttemptId) -> Option<&Winner> {
-        self.stages.get(id.task.stage.index())?.winner(id)
+        self.stages.get(id.task.stage.index())?.exchange.winner(id)
+    }
+
+    pub fn exchange_of(&mut self, id: AttemptId) -> Option<&mut Exchange> {
+        self.stages.get_mut(id.task.stage.index()).map(|stage| &mut stage.exchange)
+    }
+
+    pub fn exchanges(&mut self) -> impl Iterator<Item = &mut Exchange> {
+        self.stages.iter_mut().map(|stage| &mut stage.exchange)
+    }
+
+    /// The stages with tasks that have yet to read this one.
+    pub fn readers_of(&self, id: StageId) -> impl Iterator<Item = &StageState> {
+        self.stages.iter().filter(move |it| it.need.missing() > 0 && it.definition.inputs.contains(&id))
+    }
+
+    /// Returns how long so many slots need at least for what is left of the stage and of its readers.
+    pub fn wanted_for(&self, id: StageId, slots: u32) -> Duration {
+        let left_us = |it: &StageState| it.tally.mean_run_us().unwrap_or(0) * u64::from(it.need.missing());
+        Duration::from_micros(self.readers_of(id).chain([&self[id]]).map(left_us).sum()) / slots.max(1)
     }
 
     pub fn winners(&self) -> impl Iterator<Item = &Winner> {
@@ -119,11 +132,11 @@ impl Graph {
 
     /// An earlier owner has launched the task.
     pub fn note_launched(&mut self, id: TaskId) {
-        self.task_mut(id).into_iter().for_each(TaskState::launch);
+        self.stages.get_mut(id.stage.index()).into_iter().for_each(|it| it.exchange.note_launched(id.index));
     }
 
     pub fn note_published(&mut self, id: TaskId) {
-        self.task_mut(id).into_iter().for_each(TaskState::publish);
+        self.stages.get_mut(id.stage.index()).into_iter().for_each(|it| it.exchange.note_published(id.index));
     }
 
     /// One of the stage's attempts was adopted, so its inputs have been read already.
@@ -135,25 +148,20 @@ impl Graph {
     /// which it must be told that they are spare.
     pub fn note_inventory(&mut self, stages: BTreeSet<StageId>) -> Vec<StageId> {
         self.review_due = true;
-        let is_spare = |id: &StageId| self.stages.get(id.index()).is_some_and(|stage| stage.hold != Hold::Needed);
+        let is_spare = |id: &StageId| self.stages.get(id.index()).is_some_and(|stage| stage.hold() != Hold::Needed);
         let spare: Vec<_> = stages.into_iter().filter(is_spare).collect();
         // Whatever it has of a released stage has just been adopted, and is released again by the next review.
-        spare.iter().for_each(|&id| self[id].hold = Hold::Spare);
+        spare.iter().for_each(|&id| self[id].exchange.hold = Hold::Spare);
         spare
-    }
-
-    /// The worker has become suspect, or is no longer.
-    pub fn review_holder(&mut self, worker: NodeId) {
-        self.stages.iter_mut().for_each(|stage| stage.review_holder(worker));
     }
 
     /// The saved winners that `include` picks and that the log does not have. From here on it counts as having them.
     pub fn take_unrecorded(&mut self, include: impl Fn(Hold, &Winner) -> bool) -> Vec<Output> {
-        self.stages.iter_mut().flat_map(|stage| stage.take_unrecorded(&include)).collect()
+        self.exchanges().flat_map(|exchange| exchange.take_unrecorded(&include)).collect()
     }
 
-    pub fn note_saved(&mut self, now: Time, save: Save) {
-        self[save.id.task.stage].note_saved(save);
+    pub fn note_saved(&mut self, now: Time, fleet: &Fleet, save: Save) {
+        self[save.id.task.stage].exchange.note_saved(fleet, save);
         self.review_within(now, RELEASE_DELAY);
     }
 
@@ -166,16 +174,12 @@ impl Graph {
     }
 
     pub fn is_stale(&self) -> bool {
-        self.review_due || self.stages.iter().any(|stage| stage.stale)
+        self.review_due || self.stages.iter().any(|stage| stage.exchange.stale)
     }
 
     /// Lineage is about to be traced.
     pub fn begin_review(&mut self) {
         self.review_due = false;
-        self.stages.iter_mut().for_each(|stage| stage.stale = false);
-    }
-
-    fn task_mut(&mut self, id: TaskId) -> Option<&mut TaskState> {
-        self.stages.get_mut(id.stage.index())?.tasks.get_mut(id.index as usize)
+        self.exchanges().for_each(|exchange| exchange.stale = false);
     }
 }

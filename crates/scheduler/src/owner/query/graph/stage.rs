@@ -3,18 +3,17 @@
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    Attempt, AttemptId, Choice, Failure, Generation, Hold, NodeId, Piece, QueryError, Read, Sink, Stage, StageId,
-    StageSizes, TaskId,
+    Attempt, AttemptId, Choice, Failure, Generation, Hold, NodeId, Output, Piece, QueryError, Read, Repeatability,
+    Sink, Stage, StageId, StageSizes, TaskId,
 };
 
 use super::canvass::Canvass;
 use super::lineage::Need;
-use super::locations::Readers;
 use super::retries::{Mishap, Retries};
 use super::tally::Tally;
-use super::{TaskState, Winner};
 use crate::Time;
 use crate::owner::Shared;
+use crate::owner::query::exchange::{Exchange, TaskState, Winner};
 
 #[derive(Debug)]
 pub struct StageState {
@@ -25,7 +24,7 @@ pub struct StageState {
     /// With the log position that records it.
     pub(super) choice: Option<(Choice, u32)>,
     pub(super) basis: Option<Generation>,
-    pub(super) tasks: Vec<TaskState>,
+    pub exchange: Exchange,
     pub(super) retries: Vec<Retries>,
     /// It has crashed a worker, so until it has finished no other task starts.
     pub(super) on_trial: Option<u32>,
@@ -33,29 +32,20 @@ pub struct StageState {
     /// The first of the unfinished tasks to have been refused a file.
     pub(super) first_refused: Option<u32>,
     pub(super) need: Need,
-    pub(super) hold: Hold,
-    /// The outputs of earlier attempts may have been deleted.
-    pub(super) released_before: Option<Attempt>,
     /// Each task that is wanted has finished once, so its consumers have been let go. From then on
     /// they start even while some of it is being rebuilt.
     pub(super) opened: bool,
-    /// New outputs go through the store, because the planner asks for that or readers could not reach a live holder.
-    pub(super) save_first: bool,
-    pub(super) readers: Readers,
     pub(super) tally: Tally,
     pub(super) last_crowned: Time,
-    /// It has changed in a way that lineage has yet to see.
-    pub(super) stale: bool,
 }
 
 impl StageState {
     pub(super) fn new(definition: Arc<Stage>, defined_at: u32, depth: u32, volatile: bool) -> Self {
         Self {
-            tasks: definition.tasks.iter().map(|_| TaskState::default()).collect(),
+            exchange: Exchange::new(definition.clone()),
             retries: definition.tasks.iter().map(|_| Retries::default()).collect(),
             need: Need::new(definition.tasks.len()),
             tally: Tally::new(&definition),
-            save_first: definition.always_saved,
             definition,
             defined_at,
             depth,
@@ -65,12 +55,8 @@ impl StageState {
             first_refused: None,
             choice: None,
             basis: None,
-            hold: Hold::Needed,
-            released_before: None,
             opened: false,
-            readers: Readers::default(),
             last_crowned: Time::default(),
-            stale: true,
         }
     }
 
@@ -126,15 +112,11 @@ impl StageState {
     /// Whether an attempt on this basis belongs to the stage's present history.
     pub fn accepts(&self, id: AttemptId, basis: Generation) -> bool {
         let chosen = |(choice, _): &(Choice, u32)| choice.winners.get(id.task.index as usize) == Some(&id.attempt);
-        self.basis == Some(basis) && self.choice.as_ref().is_none_or(chosen) && !self.has_released(id)
-    }
-
-    pub fn has_released(&self, id: AttemptId) -> bool {
-        Some(id.attempt) < self.released_before
+        self.basis == Some(basis) && self.choice.as_ref().is_none_or(chosen) && !self.exchange.has_released(id)
     }
 
     pub fn hold(&self) -> Hold {
-        self.hold
+        self.exchange.hold
     }
 
     pub fn task_id(&self, index: u32) -> TaskId {
@@ -142,16 +124,16 @@ impl StageState {
     }
 
     pub fn tasks(&self) -> &[TaskState] {
-        &self.tasks
+        self.exchange.tasks()
     }
 
     /// Whether the read takes every partition of every task.
     pub fn is_all_in(&self, read: &Read) -> bool {
-        (read.producers.len(), read.partitions.len()) == (self.tasks.len(), self.partitions() as usize)
+        (read.producers.len(), read.partitions.len()) == (self.tasks().len(), self.partitions() as usize)
     }
 
     pub fn task(&self, index: u32) -> &TaskState {
-        &self.tasks[index as usize]
+        &self.tasks()[index as usize]
     }
 
     /// Into how many pieces the task can be cut, or 0.
@@ -160,8 +142,7 @@ impl StageState {
     }
 
     pub fn cut(&mut self, index: u32) {
-        let pieces = self.pieces_of(index);
-        self.tasks[index as usize].cut(pieces);
+        self.exchange.cut(index);
     }
 
     pub fn retries(&self, index: u32) -> &Retries {
@@ -169,19 +150,15 @@ impl StageState {
     }
 
     pub fn winners(&self) -> impl Iterator<Item = &Winner> {
-        self.tasks.iter().flat_map(TaskState::winners)
+        self.exchange.winners()
     }
 
     pub fn is_saved(&self) -> bool {
-        self.tasks.iter().all(TaskState::is_saved)
+        self.exchange.is_saved()
     }
 
     pub fn need(&self) -> &Need {
         &self.need
-    }
-
-    pub fn saves_first(&self) -> bool {
-        self.save_first
     }
 
     /// Waiting for a moment at which no output is missing would never end on a large fleet, so once readers have been
@@ -209,9 +186,41 @@ impl StageState {
             self.canvass.as_ref().is_some_and(|it| it.index == index) || self.first_refused == Some(index);
         assert!(self.need.dequeue(index, piece) || is_canvassed, "{:?} is not pending", self.task_id(index));
         let rerun = self.task(index).was_launched();
-        self.tasks[index as usize].launch();
+        self.exchange.note_launched(index);
         self.tally.count_launch(rerun, at_ms);
         rerun
+    }
+
+    /// Makes the output the winner of its task or piece, and returns the winners that it replaces.
+    pub fn crown(&mut self, shared: &Shared, mut output: Output, holder: Option<NodeId>, at_ms: u64) -> Vec<Winner> {
+        assert!(self.accepts(output.id, output.basis), "{} is of another history", output.id);
+        let (index, piece) = (output.id.task.index, output.piece);
+        output.digest = output.digest.filter(|_| self.definition.repeatability == Repeatability::Exact);
+        // Pages are in the store or in the report itself, so they need no holder.
+        output.saved |= self.is_result();
+        let had_finished = self.tally.has_finished();
+        let replaced = self.exchange.win(output, holder, |all| self.tally.count(all, at_ms));
+        self.last_crowned = shared.now;
+        // A speculative attempt may have been waiting for a slot.
+        self.need.dequeue(index, piece);
+        if piece.is_none() || self.task(index).is_available(&shared.fleet) {
+            // Until the stage is whole or has finished, nothing follows from one more output that is worth a pass over the query.
+            self.exchange.stale |=
+                self.need.satisfy(index) && (self.need.missing() == 0 || (!had_finished && self.tally.has_finished()));
+        }
+        replaced
+    }
+
+    /// No output of an attempt below `before` counts any more, wherever it is.
+    pub fn give_up_saves(&mut self, before: Attempt) {
+        self.exchange.give_up_saves(before);
+        self.close();
+    }
+
+    /// Its readers start afresh, if there are ever any again.
+    pub(super) fn close(&mut self) {
+        self.opened = false;
+        self.exchange.forget_readers();
     }
 
     /// Returns the error if the task is not to be tried again.
@@ -222,7 +231,7 @@ impl StageState {
         worker: NodeId,
         failure: &Failure,
     ) -> Result<(), QueryError> {
-        self.stale = true;
+        self.exchange.stale = true;
         let noted = self.retries[index as usize].note(shared, worker, failure);
         match failure {
             Failure::Unreadable(_) => return self.note_refusal(shared, index, worker, noted.err()).map_or(Ok(()), Err),
@@ -237,7 +246,7 @@ impl StageState {
     }
 
     pub fn put_on_trial(&mut self, index: u32) {
-        (self.on_trial, self.stale) = (Some(index), true);
+        (self.on_trial, self.exchange.stale) = (Some(index), true);
     }
 
     /// An attempt has gone with its worker, or was handed back because the worker is about to go.
@@ -258,7 +267,7 @@ impl StageState {
 
     /// Returns the task's earlier failures, which this success may put down to their workers.
     pub fn note_success(&mut self, index: u32) -> Vec<Mishap> {
-        self.stale |= self.on_trial.take_if(|tried| *tried == index).is_some();
+        self.exchange.stale |= self.on_trial.take_if(|tried| *tried == index).is_some();
         self.end_canvass(index);
         self.first_refused.take_if(|first| *first == index);
         self.retries[index as usize].take_mishaps()

@@ -5,17 +5,6 @@ use holdfast_protocol::{AttemptId, Bundled, NodeId, Output};
 use crate::Time;
 use crate::owner::fleet::Fleet;
 
-/// An output's place in its query's queue of restores. The least goes first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RestorePriority {
-    /// No worker has served it since then.
-    Unserved(Time),
-    /// Its holder has a notice, and still serves it.
-    Leaving,
-    /// Restores have failed, and its readers go to the store.
-    ReadDirectly,
-}
-
 #[derive(Debug)]
 pub struct Winner {
     pub(super) output: Output,
@@ -26,11 +15,16 @@ pub struct Winner {
     pub(super) recorded: bool,
     /// Readers' complaints that a live holder does not answer: when they began, and when the last came.
     pub(super) doubted: Option<(Time, Time)>,
-    pub(super) restore_failed: Option<Time>,
+    /// Whether a restore has failed, or a restored copy was dropped. The first failure may be its worker's own.
+    pub(super) has_failed_restore: bool,
+    /// When restores had failed on two workers, and its readers were sent to the store.
+    pub(super) read_directly_since: Option<Time>,
     /// When lineage first found that no worker serves it.
-    unserved_since: Option<Time>,
-    /// Its holder is about to go, and cannot save it first.
-    pub(super) doomed: bool,
+    pub(super) unserved_since: Option<Time>,
+    /// When its holder will go without having saved it.
+    pub(super) doomed_at: Option<Time>,
+    /// It is doomed and is being made again. It can still be read meanwhile.
+    pub(super) is_given_up: bool,
 }
 
 impl Winner {
@@ -42,9 +36,11 @@ impl Winner {
             former_holders: Vec::new(),
             recorded: false,
             doubted: None,
-            restore_failed: None,
+            has_failed_restore: false,
+            read_directly_since: None,
             unserved_since: None,
-            doomed: false,
+            doomed_at: None,
+            is_given_up: false,
         }
     }
 
@@ -66,7 +62,7 @@ impl Winner {
 
     /// Whether restores have failed, so that its readers were sent to the store.
     pub fn is_read_directly(&self) -> bool {
-        self.restore_failed.is_some()
+        self.read_directly_since.is_some()
     }
 
     pub fn holder(&self) -> Option<NodeId> {
@@ -84,11 +80,11 @@ impl Winner {
 
     /// Whether its task has no need to run again.
     pub fn is_available(&self, fleet: &Fleet) -> bool {
-        self.can_be_read(fleet) && (self.output.saved || !self.doomed)
+        self.can_be_read(fleet) && (self.output.saved || !self.is_given_up)
     }
 
     pub fn can_be_read(&self, fleet: &Fleet) -> bool {
-        self.output.saved || self.holder.is_some_and(|holder| !fleet.is_suspect(holder))
+        self.output.saved || self.server(fleet).is_some()
     }
 
     /// Whether it is saved, and its holder has gone or may be about to.
@@ -96,16 +92,9 @@ impl Winner {
         self.output.saved && self.holder.is_none_or(|holder| fleet.is_draining(holder) || fleet.is_suspect(holder))
     }
 
-    /// Notes whether a worker serves it now. Returns `None` if it needs no restore.
-    pub(super) fn review_restore_priority(&mut self, now: Time, fleet: &Fleet) -> Option<RestorePriority> {
-        let is_left = self.is_left_to_store(fleet);
-        let is_unserved = is_left && self.holder.is_none_or(|holder| fleet.is_suspect(holder));
-        self.unserved_since = is_unserved.then(|| self.unserved_since.unwrap_or(now));
-        is_left.then(|| match self.unserved_since {
-            _ if self.is_read_directly() => RestorePriority::ReadDirectly,
-            Some(since) => RestorePriority::Unserved(since),
-            None => RestorePriority::Leaving,
-        })
+    /// The worker that serves it. Readers do better to wait for a rebuild, or go to the store, than to hang on a silent holder.
+    pub(super) fn server(&self, fleet: &Fleet) -> Option<NodeId> {
+        self.holder.filter(|&holder| !fleet.is_suspect(holder))
     }
 
     /// Readers that are told of a bundle try the output's own key too, so a place in a bundle is never forgotten.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use holdfast_protocol::{Holder, NodeId, OutputLocation, ShuffleLocations};
 
-use super::{Graph, StageState, Winner};
+use super::{Exchange, Winner};
 use crate::Time;
 use crate::owner::fleet::Fleet;
 
@@ -38,22 +38,19 @@ impl Readers {
             self.changed.insert(task);
         }
     }
-
-    pub fn forget_all(&mut self) {
-        *self = Self::default();
-    }
 }
 
-impl Graph {
+impl Exchange {
     /// The worker has gone, or may have missed a patch.
     pub fn forget_reader(&mut self, worker: NodeId) {
-        for stage in &mut self.stages {
-            stage.readers.workers.remove(&worker);
-        }
+        self.readers.workers.remove(&worker);
     }
-}
 
-impl StageState {
+    /// Whoever starts to read will get all the locations again.
+    pub fn forget_readers(&mut self) {
+        self.readers = Readers::default();
+    }
+
     /// Returns all the locations, unless the worker has them already.
     pub fn add_reader(&mut self, worker: NodeId, fleet: &Fleet) -> Option<Arc<ShuffleLocations>> {
         if !self.readers.workers.insert(worker) {
@@ -72,9 +69,8 @@ impl StageState {
         if self.readers.changed.is_empty() || gathering {
             return None;
         }
-        if !self.need.is_wanted() {
-            // Nobody is reading. Whoever starts to will get all the locations again.
-            self.readers.forget_all();
+        if !self.demand.is_wanted {
+            self.forget_readers();
             return None;
         }
         self.readers.last_patch = now;
@@ -83,18 +79,17 @@ impl StageState {
     }
 
     fn list(&self, fleet: &Fleet, tasks: impl Iterator<Item = u32>) -> Option<Arc<ShuffleLocations>> {
-        let history = self.history()?;
+        let history = self.history?;
         let (mut holders, mut numbers) = (Vec::new(), BTreeMap::new());
-        let readers_at_once = u64::from(self.need.readers_per_output().min(fleet.placement.slots()));
+        let readers_at_once = u64::from(self.demand.readers_per_output.min(fleet.placement.slots()));
         let mut locate = |winner: &Winner| {
             if !winner.can_be_read(fleet) {
                 return None;
             }
-            // Readers do better to wait for a rebuild, or go to the store, than to hang on a silent holder.
-            let holder = winner.holder().filter(|&holder| !fleet.is_suspect(holder)).and_then(|it| fleet.info(it));
-            let is_restored = self.need.restores() && winner.restore_failed.is_none();
+            let holder = winner.server(fleet).and_then(|it| fleet.info(it));
+            let is_restored = self.restores() && !winner.is_read_directly();
             let is_small = winner.output.stored_bytes < readers_at_once * BYTES_PER_STORE_READER;
-            if holder.is_none() && is_restored && (is_small || self.need.loses_readers()) {
+            if holder.is_none() && is_restored && (is_small || self.demand.loses_readers) {
                 return None;
             }
             let holder = holder.map(|info| {
@@ -112,13 +107,13 @@ impl StageState {
         };
         let (mut outputs, mut pieces) = (Vec::with_capacity(tasks.size_hint().0), Vec::new());
         for index in tasks {
-            let whole = self.task(index).winner().and_then(&mut locate);
-            if let Some(all) = self.task(index).all_pieces().filter(|_| whole.is_none()) {
+            let whole = self.tasks[index as usize].winner().and_then(&mut locate);
+            if let Some(all) = self.tasks[index as usize].all_pieces().filter(|_| whole.is_none()) {
                 pieces.extend(all.into_iter().map(&mut locate).collect::<Option<_>>().map(|all| (index, all)));
             }
             outputs.push((index, whole));
         }
-        let store_window = (STORE_WINDOW / self.need.readers().min(fleet.placement.slots()).max(1)).max(1);
-        Some(Arc::new(ShuffleLocations { stage: self.id(), history, holders, outputs, pieces, store_window }))
+        let store_window = (STORE_WINDOW / self.demand.readers.min(fleet.placement.slots()).max(1)).max(1);
+        Some(Arc::new(ShuffleLocations { stage: self.definition.id, history, holders, outputs, pieces, store_window }))
     }
 }
