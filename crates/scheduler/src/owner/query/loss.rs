@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptEnd, AttemptId, Durability, ErrorCode, Lane, MarkKind, Miss, MissReason, NodeId, QueryError,
+    AttemptEnd, AttemptId, Durability, ErrorCode, Lane, MarkKind, Miss, MissReason, NodeId, Output, QueryError,
 };
 
+use super::attempts::Running;
 use super::exchange::{COMPLAINT_LASTS, Remains, Winner};
 use super::refusals::SPELL_ENDS_AFTER;
 use super::stall::Repair;
@@ -202,8 +203,15 @@ impl Query {
 
     pub(super) fn replace_doomed(&mut self, shared: &mut Shared) {
         for stage in self.graph.ids() {
+            if !self.graph[stage].exchange.has_doomed {
+                continue;
+            }
             let wanted_for = self.graph.wanted_for(stage, shared.fleet.placement.slots());
-            let given_up = self.graph[stage].exchange.give_up_doomed(shared.now, wanted_for);
+            let is_coming = |output: &Output| {
+                let is_rival = |it: &Running| output.piece.is_none() || it.piece.is_none() || it.piece == output.piece;
+                self.attempts.of(output.id.task).any(|(_, it)| is_rival(it) && it.is_reliable(&shared.fleet))
+            };
+            let given_up = self.graph[stage].exchange.review_doomed(shared.now, wanted_for, is_coming);
             (0..given_up).for_each(|_| shared.counters.count(Event::OutputDoomed));
         }
     }

@@ -13,6 +13,7 @@ impl Query {
     }
 
     pub(super) fn trace_lineage(&mut self, shared: &mut Shared) {
+        self.replace_doomed(shared);
         self.graph.begin_review();
         self.attempts.begin_review();
         self.search.begin_review();

@@ -79,7 +79,7 @@ pub struct Exchange {
     /// New outputs go through the store, because the planner asks for that or readers could not reach a live holder.
     save_first: bool,
     /// Whether any winner may be doomed, which spares the search for them.
-    has_doomed: bool,
+    pub(super) has_doomed: bool,
     readers: Readers,
     restores: Restores,
     /// Whether the stage has changed in a way that lineage has yet to see.
@@ -195,18 +195,21 @@ impl Exchange {
     }
 
     /// Stops counting on the doomed outputs that will be missed, so that they are made again while their holders still serve
-    /// them. Returns how many those are. An output whose readers should finish within `wanted_for` and before the deadline is
-    /// left alone, since a rebuild would only slow them. That is a guess, so it is given up shortly before the deadline all the same.
-    pub fn give_up_doomed(&mut self, now: Time, wanted_for: Duration) -> usize {
+    /// them. Returns how many more those are.
+    ///
+    /// An output whose readers should finish within `wanted_for` and before the deadline is left alone, since a rebuild would only
+    /// slow them. That is a guess, so it is given up shortly before the deadline all the same. And if the guess changes, it is
+    /// counted on again, unless its rebuild `is_coming`.
+    pub fn review_doomed(&mut self, now: Time, wanted_for: Duration, is_coming: impl Fn(&Output) -> bool) -> usize {
         let mut count = 0;
-        if std::mem::take(&mut self.has_doomed) {
-            for winner in self.tasks.iter_mut().flat_map(TaskState::winners_mut).filter(|it| !it.is_saved()) {
-                let lead = LEAST_LEAD.max(2 * Duration::from_micros(winner.output.metrics.run_us)).max(wanted_for);
-                if winner.doomed_at.take_if(|deadline| *deadline - now <= lead).is_some() {
-                    (winner.is_given_up, self.stale, count) = (true, true, count + 1);
-                }
-                self.has_doomed |= winner.doomed_at.is_some();
-            }
+        self.has_doomed = false;
+        for winner in self.tasks.iter_mut().flat_map(TaskState::winners_mut).filter(|it| !it.is_saved()) {
+            let Some(deadline) = winner.doomed_at else { continue };
+            let lead = LEAST_LEAD.max(2 * Duration::from_micros(winner.output.metrics.run_us)).max(wanted_for);
+            let is_given_up = deadline - now <= lead || (winner.is_given_up && is_coming(&winner.output));
+            count += usize::from(is_given_up && !winner.is_given_up);
+            self.stale |= std::mem::replace(&mut winner.is_given_up, is_given_up) != is_given_up;
+            self.has_doomed = true;
         }
         count
     }
