@@ -30,6 +30,7 @@ from .cliffs import hunt
 from .cold import many_machines, meter, one_machine, outlive, reclaimed
 from .cold_mix import many_machines as cold_mix_on_many
 from .cold_mix import one_machine as cold_mix
+from .fleet import commands as fleet
 from .race import race
 from .tiles import outages, rate, reuse, steady
 from .uneven import commands as uneven
@@ -68,6 +69,7 @@ MODULES = (
     first_query,
     huge_catalog,
     machines,
+    fleet,
     remote,
     simulated,
 )

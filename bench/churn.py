@@ -111,6 +111,12 @@ def large_fleet_storm(span: Span, draw: Draw, within: float | None = None) -> It
     return _large_fleet(span, draw, _storm(replace(span, duration=within or span.duration), draw))
 
 
+def _largest_query(span: Span, draw: Draw) -> Iterator[Fault]:
+    """`large-fleet-storm`, and every minute a worker that freezes for 8 to 40 s and comes back."""
+    zombies = [Fault("freeze", draw.uniform(8, 40), at=at) for at in range(30, math.ceil(span.duration), 60)]
+    return _large_fleet(span, draw, [*_storm(span, draw), *zombies])
+
+
 def _dry_pool(span: Span, draw: Draw) -> Iterator[Fault]:
     for slot in range(span.workers):
         if pool_of(slot) == "a":
@@ -130,6 +136,7 @@ PROFILES = {
     "large-fleet": _large_fleet,
     "storm": _storm,
     "large-fleet-storm": large_fleet_storm,
+    "largest-query": _largest_query,
     "dry-pool": _dry_pool,
     # Its victims depend on where a query's outputs are, so cascade.py chooses them as the query runs.
     "cascade": _nothing,

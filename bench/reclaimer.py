@@ -1,16 +1,20 @@
 """Plays the cloud provider for the nodes on this machine: starts them, takes them away, and replaces them."""
 
+from __future__ import annotations
+
 import contextlib
 import random
 import threading
 import time
 from collections.abc import Callable, Iterable
 from dataclasses import asdict, replace
-from typing import Self
-
-from harness import Node
+from typing import TYPE_CHECKING, Self
 
 from .churn import Fault
+
+# The machines of a large fleet lack the packages that the harness imports.
+if TYPE_CHECKING:
+    from harness import Node
 
 # Long after every peer has declared a vanished node dead, its frozen process need not hold memory any more.
 BURIAL_SECONDS = 60

@@ -24,11 +24,16 @@ MODULES = {
 }
 
 
+def run(*words: object, cwd: str | None = None) -> None:
+    """Runs the `go` command."""
+    command = [sys.executable, "-S", "-c", "import go; go.main()", *map(str, words)]
+    subprocess.run(command, cwd=cwd, env=tools.environment(tools.install()), check=True)
+
+
 def program(name: str) -> Path:
     package, _, version = MODULES[name].partition("@")
 
     def build(folder: Path) -> None:
-        env = tools.environment(tools.install())
         # `go install` refuses modules that replace others, as etcd's do. So each is built as an empty one's dependency.
         steps = (
             ["mod", "init", "tool"],
@@ -37,8 +42,7 @@ def program(name: str) -> Path:
         )
         with tempfile.TemporaryDirectory() as module:
             for words in steps:
-                go = [sys.executable, "-S", "-c", "import go; go.main()", *words]
-                subprocess.run(go, cwd=module, env=env, check=True)
+                run(*words, cwd=module)
 
     return build_once(CACHE / f"{name}-{version}", build) / name
 

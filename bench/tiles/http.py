@@ -58,10 +58,10 @@ def _number(header: bytes, head: bytes) -> int:
 
 
 class Balancer:
-    """Sends each request to any of the loopback ports that `ports` gives, like a load balancer without stickiness."""
+    """Sends each request to any of the ports that `ports` gives, like a load balancer without stickiness."""
 
-    def __init__(self, ports: Callable[[], list[int]]):
-        self._ports = ports
+    def __init__(self, ports: Callable[[], list[int]], host: str = "127.0.0.1"):
+        self._ports, self._host = ports, host
         self._idle: dict[int, list[_Connection]] = defaultdict(list)
 
     async def request(self, method: str, path: str, body: str = "", headers: str = "") -> Reply:
@@ -71,7 +71,7 @@ class Balancer:
         except OSError:
             return Reply(port=port)
         link.reply, timer = loop.create_future(), loop.call_later(TIMEOUT_S, link.transport.abort)
-        head = f"{method} {path} HTTP/1.1\r\nHost: 127.0.0.1:{port}\r\n{headers}Content-Length: {len(body)}\r\n\r\n"
+        head = f"{method} {path} HTTP/1.1\r\nHost: {self._host}:{port}\r\n{headers}Content-Length: {len(body)}\r\n\r\n"
         link.transport.write((head + body).encode())
         reply = await link.reply
         timer.cancel()
@@ -88,7 +88,7 @@ class Balancer:
             if not link.transport.is_closing() and time.monotonic() < link.idle_since + IDLE_S:
                 return link
             link.transport.abort()
-        connecting = asyncio.get_running_loop().create_connection(_Connection, "127.0.0.1", port)
+        connecting = asyncio.get_running_loop().create_connection(_Connection, self._host, port)
         _, link = await asyncio.wait_for(connecting, TIMEOUT_S)
         if link.transport.is_closing():
             raise ConnectionResetError
