@@ -183,6 +183,10 @@ pub struct Settings {
     #[arg(long, value_name = "MS", default_value_t = defaults().overlap_after.as_millis() as u64)]
     pub overlap_after_ms: u64,
 
+    /// A shuffle that more workers than this hold, each with little for a reader, is read through a few that merge it.
+    #[arg(long, value_name = "N", default_value_t = defaults().merge_above_holders)]
+    pub merge_above_holders: u32,
+
     /// A saved output whose worker has gone is downloaded and served by another, if this many tasks have yet to read it.
     #[arg(long, value_name = "N", default_value_t = defaults().restore_for_readers, value_parser = value_parser!(u32).range(1..))]
     pub restore_for_readers: u32,
@@ -278,6 +282,7 @@ impl Settings {
             max_queued: self.max_queued,
             recovery_bytes_per_s: self.recovery_bytes_per_s,
             overlap_after: Duration::from_millis(self.overlap_after_ms),
+            merge_above_holders: self.merge_above_holders,
             span_zones_after: Duration::from_secs(self.span_zones_after_seconds),
             restore_for_readers: self.restore_for_readers,
             inline_result_bytes: self.inline_result_bytes.try_into().unwrap_or(u32::MAX),

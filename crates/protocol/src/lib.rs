@@ -18,6 +18,7 @@ mod optimization;
 mod output;
 mod profile;
 mod query;
+mod relays;
 mod reuse_key;
 pub mod sabotage;
 mod size;
@@ -45,6 +46,7 @@ pub use profile::{
     AttemptEnd, AttemptSpan, Mark, MarkKind, OperatorProfile, Profile, QueryStats, StageProfile, Wait, Waits,
 };
 pub use query::{Class, Column, Durability, QueryContext, QueryState};
+pub use relays::{MergedRange, Merger, Relays};
 pub use reuse_key::{KeyBuilder, ReuseKey};
 pub use size::{InvalidSize, parse_bytes, trino_bytes, trino_milliseconds};
 pub use stage::{Effort, ExpectedTask, Forecast, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};

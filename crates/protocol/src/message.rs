@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attempt, AttemptId, Bundled, Epoch, Examination, Findings, Forecast, Generation, Measurements, NodeId, Output,
-    Piece, QueryContext, QueryError, QueryId, Repeatability, Save, Sink, StageId, Standing, Task, TaskMetrics, Usage,
+    Piece, QueryContext, QueryError, QueryId, Relays, Repeatability, Save, Sink, StageId, Standing, Task, TaskMetrics,
+    Usage,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -307,9 +308,8 @@ pub struct Launch {
     pub task: Task,
     /// For each of the task's reads, the stage and the history of it that the attempt must read.
     pub inputs: Vec<(StageId, Generation)>,
-    /// For each of the first few reads: if it is of a broadcast that spreads through a tree of workers, the relays to read it
-    /// through, nearest first. A root of the tree has none.
-    pub relays: Vec<Option<Vec<Holder>>>,
+    /// For each of the first few reads, the workers to read it through. `None` if it is read from its holders.
+    pub relays: Vec<Option<Relays>>,
     pub repeatability: Repeatability,
     pub sink: Sink,
     pub saving: Saving,

@@ -66,6 +66,7 @@ optimizations! {
     ManifestsOnWorkers = "manifests_on_workers",
 
     // In a task's operators.
+    MergedShuffle = "merged_shuffle",
     PartialResultReuse = "partial_result_reuse",
     RuntimeFilter = "runtime_filter",
     DynamicFilter = "dynamic_filter",

@@ -24,6 +24,10 @@ pub enum Sabotage {
     Pieces,
     /// A task that starts before its input has finished reads only what is there.
     Overlap,
+    /// An output that a merger could not get counts as read.
+    MergeGap,
+    /// If a merger could not get an output, its whole group is read from the holders, with what the merger did give.
+    MergeTwice,
     /// A commit that got no answer counts as failed.
     Doubt,
     /// A write that is committing still fails for its time limit.
@@ -52,10 +56,13 @@ impl FromStr for Sabotage {
             "bundle" => Ok(Self::Bundle),
             "overlap" => Ok(Self::Overlap),
             "pieces" => Ok(Self::Pieces),
+            "merge-gap" => Ok(Self::MergeGap),
+            "merge-twice" => Ok(Self::MergeTwice),
             "doubt" => Ok(Self::Doubt),
             "limit" => Ok(Self::Limit),
             _ => Err(
-                "expected fencing, winner, volatile, orphans, search, waiting, release, bundle, overlap, pieces, doubt or limit",
+                "expected fencing, winner, volatile, orphans, search, waiting, release, bundle, overlap, pieces, merge-gap, \
+                 merge-twice, doubt or limit",
             ),
         }
     }

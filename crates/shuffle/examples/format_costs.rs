@@ -139,6 +139,7 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
         relays: None,
         observer: Arc::new(Alone),
         is_urgent: false,
+        sabotage: None,
     };
     reader.open(input[0].batch.schema()).try_for_each(async |_| Ok(())).await?;
     Ok((bytes, written - start, cpu_us() - written))

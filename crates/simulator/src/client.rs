@@ -15,6 +15,7 @@ use crate::model::data::Executions;
 use crate::model::planner::Shape;
 use crate::model::store::Prefix;
 use crate::node::coordinator;
+use crate::node::reader::Copies;
 use crate::world::{self, QueryIndex, World};
 
 pub const PAGE_ROWS: u32 = 1000;
@@ -50,6 +51,7 @@ pub struct Query {
     /// When the client had the last page, or an error.
     pub ended: Option<Time>,
     pub executions: Executions,
+    pub(crate) copies: Copies,
     /// When each attempt was sent that has not started yet.
     pub launches: BTreeMap<AttemptId, Time>,
     /// When the ledger took its ending.
@@ -111,6 +113,7 @@ impl World {
             is_read: true,
             pages: Vec::new(),
             ended: None,
+            copies: Copies::default(),
             executions: Executions::default(),
             launches: BTreeMap::new(),
             concluded: None,

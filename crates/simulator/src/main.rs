@@ -107,6 +107,9 @@ struct Setup {
     /// The store is at times throttled or partly down, and disks fill. See journal/bounded-recovery.md.
     #[arg(long)]
     strained: bool,
+    /// Shuffles are merged on fleets of any size. See journal/merged-shuffles.md.
+    #[arg(long)]
+    merging: bool,
     /// Limits the queries that run at once, and their execution time.
     #[arg(long, value_name = "N")]
     queries_at_once: Option<u32>,
@@ -128,6 +131,7 @@ impl Setup {
             row_changes,
             uneven,
             strained,
+            merging,
             queries_at_once,
         } = self;
         fuzz::Options {
@@ -144,6 +148,7 @@ impl Setup {
             row_changes,
             uneven,
             strained,
+            merging,
             queries_at_once,
             trace,
         }

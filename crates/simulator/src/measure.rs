@@ -69,6 +69,11 @@ pub struct Measures {
     /// Between workers.
     pub shuffled_bytes: u64,
     pub cross_zone_bytes: u64,
+    pub peer_requests: u64,
+    /// Of those requests and their connections, at both ends.
+    pub request_cpu_us: u64,
+    /// How often a reader has had its part of an output from a merger.
+    pub merged_outputs: u64,
     /// From coordinators to workers.
     pub order_bytes: u64,
     pub samples: Vec<Sample>,

@@ -117,6 +117,31 @@ fn the_promises_hold_when_queries_keep_to_zones() {
 }
 
 #[test]
+fn the_promises_hold_when_shuffles_are_merged() {
+    for (mix, zones) in [(Mix::Scattered, false), (Mix::Scattered, true), (Mix::Coinciding, false), (Mix::Sick, false)]
+    {
+        let summary = fuzz::run_seeds(0..750, Options { mix, zones, merging: true, ..Options::default() });
+        assert_eq!(summary.violations, []);
+        assert!(summary.merged_outputs > 0);
+    }
+}
+
+#[cfg(feature = "sabotage")]
+#[test]
+fn an_output_that_merging_drops_or_doubles_is_noticed() {
+    use holdfast_scheduler::Sabotage::{MergeGap, MergeTwice};
+    use holdfast_simulator::check::Promise::RightAnswer;
+
+    for sabotage in [MergeGap, MergeTwice] {
+        let summary =
+            fuzz::run_seeds(0..750, Options { merging: true, sabotage: Some(sabotage), ..Options::default() });
+        let caught = summary.violations.iter().filter(|(_, violation)| violation.promise == RightAnswer).count();
+        println!("{sabotage:?}: {caught} of {} seeds break RightAnswer", summary.seeds);
+        assert!(caught > 0);
+    }
+}
+
+#[test]
 fn the_promises_hold_when_tasks_are_stolen_and_raced_on_workers_of_uneven_speeds() {
     for mix in [Mix::Scattered, Mix::Coinciding] {
         let summary = fuzz::run_seeds(0..500, Options { mix, uneven: true, ..Options::default() });

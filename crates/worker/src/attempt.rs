@@ -66,6 +66,7 @@ pub struct Runner {
     pub partials: Arc<KeptPartials>,
     /// For the files that a write makes, and for probes.
     pub tables: Storage,
+    pub sabotage: Option<holdfast_scheduler::Sabotage>,
     runtime: RuntimeEnv,
     spill_folder: std::path::PathBuf,
     budget: Budget,
@@ -165,6 +166,7 @@ impl Runner {
             peer_cache,
             partials,
             tables: Storage::new(holdfast_store::RETRY_FOR).vended_by(vendor),
+            sabotage: settings.machine().sabotage,
             budget,
             giving_way: Arc::new(Semaphore::new(1)),
             compression: Policy::new(settings, listener.is_on_loopback()),

@@ -158,7 +158,7 @@ impl Queries {
             stage: wait.0.0,
             read: wait.1.clone(),
             locations: query.locations.entry(wait.0).or_default().subscribe(),
-            relays: launch.relays.get(port).and_then(|relays| relays.as_deref().map(Arc::from)),
+            relays: launch.relays.get(port).cloned().flatten().map(Arc::new),
             observer: Arc::new(Watcher {
                 reporter: reporter.clone(),
                 wait: wait.clone(),
@@ -166,6 +166,7 @@ impl Queries {
                 fetched: fetched.clone(),
             }),
             is_urgent: launch.standing.lane != Lane::Long,
+            sabotage: runner.sabotage,
         };
         let (inputs, pool) = (reads.iter().enumerate().map(input).collect(), runner.memory.pool(launch.spill_level));
         let allowance = Arc::new(Allowance::new(launch.allowed_result_bytes));

@@ -20,6 +20,8 @@ from .tables import write_tables
 # Enough for every optimization to act.
 QUERIES_OF_A_SEED = 8 * len(SHAPES)
 # A large ordered window is spread only over eight slots or more. All other settings are the defaults.
+# So few workers would never merge a shuffle.
+COORDINATOR = {"merge_above_holders": 1}
 WORKERS, WORKER = 2, {"cores": 4, "memory": "4GiB"}
 QUERIES_AT_ONCE = 3
 
@@ -58,7 +60,9 @@ def search(
     oracle, findings = Oracle(threads=2), Findings()
     tables, schema = write_tables(folder / "data", seed, oracle)
     # With made-up keys, no node asks a cloud for any.
-    cluster = Cluster(folder / "cluster", tables, worker=WORKER, env=s3_env("http://127.0.0.1:9"))
+    cluster = Cluster(
+        folder / "cluster", tables, coordinator=COORDINATOR, worker=WORKER, env=s3_env("http://127.0.0.1:9")
+    )
     with cluster, ThreadPoolExecutor(QUERIES_AT_ONCE) as pool:
         judge = _Judge(cluster.start(workers=WORKERS).client(), oracle, duckdb_only)
         findings.fired.update({} if duckdb_only else dict.fromkeys(optimizations(judge.client), 0))

@@ -18,9 +18,12 @@ const ASSUMED_SLOTS: u32 = 8;
 /// In a larger fleet most slots are busy with other queries, and do not wait for this one's broadcast.
 pub(super) const SLOTS_THAT_COUNT: u64 = 64;
 
-/// Every reader of a shuffle asks every producer, so its requests grow as the square of its width. Beyond this many
-/// tasks a stage widens only as the square root of its data, and what one request brings stops shrinking.
+/// Up to this many slots, a stage's requests to other workers cost too little to count.
 const FREE_WIDTH: u64 = 32;
+
+/// The readers of a merged shuffle make about 2·n·√n requests on n slots. They may make this many for each of the smallest
+/// tasks that its bytes would fill, which adds about a tenth to its CPU time (journal/merged-shuffles.md).
+const REQUESTS_PER_LEAST_TASK: u64 = 4;
 
 /// A scan with enough data gives each slot this many tasks, so that a fast worker can take more than a slow one.
 const SCAN_ROUNDS: u64 = 4;
@@ -218,15 +221,23 @@ impl Sizing {
         self.tasks(bytes, self.partition_bytes.saturating_mul(2), self.partition_bytes.saturating_mul(16))
     }
 
-    /// One task for each slot if none is then under `least` bytes, and more, in whole rounds, if one is over `most`.
+    /// One task for each slot that the work is worth, and more if one would be over `most` bytes: in whole rounds, if they
+    /// are more than the fleet runs at once.
     fn tasks(self, bytes: u64, least: u64, most: u64) -> u64 {
         match bytes.div_ceil(most) {
             needed if needed > self.slots => needed.next_multiple_of(self.slots),
-            needed => {
-                let fit = bytes / least.max(1);
-                fit.min(fit.saturating_mul(FREE_WIDTH).isqrt()).min(self.slots).max(needed).max(1)
-            }
+            needed => self.slots_worth(bytes / least.max(1)).max(needed),
         }
+    }
+
+    /// How many slots a stage should have, if its data would fill `fit` of the smallest tasks.
+    ///
+    /// Each further slot adds requests to the shuffles before and after the stage. Read directly they grow as the square of the
+    /// slots, and merged as the power 1.5. The stage gets as many slots as keep either in proportion to its work.
+    fn slots_worth(self, fit: u64) -> u64 {
+        let direct = fit.saturating_mul(FREE_WIDTH).isqrt();
+        let merged = (fit as f64 * REQUESTS_PER_LEAST_TASK as f64 / 2.0).powf(2.0 / 3.0) as u64;
+        direct.max(merged).min(fit).clamp(1, self.slots)
     }
 
     /// A power of two, so that the partitions of any two shuffles nest. More than the tasks that will read them, so
@@ -318,8 +329,22 @@ mod tests {
     fn a_large_fleet_does_not_cut_a_shuffle_into_crumbs() {
         let fleet = Fleet { workers: 2500, slots: 10_000, slot_memory_bytes: 4 << 30, ..Fleet::default() };
         let sizing = Sizing::new(&PlannerSettings::default(), fleet);
-        for bytes in [100 << 20, 1 << 30, 50 << 30] {
+        for bytes in [100 << 20, 1 << 30] {
             assert!(bytes / sizing.read_tasks(bytes).pow(2) >= 32 << 10, "{bytes}");
         }
+        for bytes in [5 << 30, 50 << 30, 500 << 30] {
+            let tasks = sizing.read_tasks(bytes);
+            assert!(bytes / (2 * tasks * tasks.isqrt()) >= 256 << 10, "{bytes} for each merged request");
+        }
+    }
+
+    #[test]
+    fn a_large_shuffle_has_the_whole_fleet_and_a_small_one_the_same_slots_on_any() {
+        let tasks = |slots, bytes| {
+            let fleet = Fleet { workers: slots, slots, slot_memory_bytes: 4 << 30, ..Fleet::default() };
+            Sizing::new(&PlannerSettings::default(), fleet).read_tasks(bytes)
+        };
+        assert_eq!([1024, 2500].map(|slots| tasks(slots, 64 << 30)), [1024, 2500]);
+        assert_eq!([400, 2500, 10_000].map(|slots| tasks(slots, 512 << 20)), [128; 3]);
     }
 }

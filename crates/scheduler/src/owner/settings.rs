@@ -28,6 +28,8 @@ pub struct Settings {
     pub span_zones_after: Duration,
     /// A stage whose tasks take this long on average may be read before its last tasks have finished.
     pub overlap_after: Duration,
+    /// A shuffle with more holders than this is merged on its way, if each has little for a reader.
+    pub merge_above_holders: u32,
     /// A saved output without a holder is given a new one if it has at least this many readers left.
     pub restore_for_readers: u32,
     /// A result up to this size goes into the ledger and never touches the store.
@@ -62,6 +64,7 @@ impl Default for Settings {
             recovery_bytes_per_s: 128 << 30,
             span_zones_after: Duration::from_secs(3600),
             overlap_after: Duration::from_millis(200),
+            merge_above_holders: 32,
             restore_for_readers: 64,
             inline_result_bytes: 16 << 10,
             sabotage: None,

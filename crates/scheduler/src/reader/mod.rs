@@ -3,6 +3,7 @@
 //! A worker carries out its fetches over the network, and the simulator in simulated time.
 
 mod locations;
+mod mergers;
 mod progress;
 
 use std::ops::Range;
@@ -11,7 +12,7 @@ use holdfast_protocol::{AttemptId, Piece};
 use serde::{Deserialize, Serialize};
 
 pub use self::locations::Locations;
-pub use self::progress::{Fetch, Progress, Vanished};
+pub use self::progress::{Fetch, FromMerger, Progress, Vanished};
 
 /// A task of the input stage, by its index, or one piece of it.
 pub type Source = (u32, Piece);

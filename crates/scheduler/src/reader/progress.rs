@@ -3,8 +3,12 @@
 //! A producer goes round: its holder, then the store, then a pause that grows with each round. A patch that names
 //! another location starts it afresh. What has been read stays read, wherever the rest comes from.
 //!
+//! If the shuffle is merged, a producer is first asked for once from the merger of its holder. That is no part of a round.
+//!
 //! A task that was rebuilt in pieces has one producer here for each piece. Each partition is taken either from the whole
 //! output or from all the pieces, never from some of both.
+
+mod merged;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -12,10 +16,12 @@ use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, Bundled, Holder, Miss, MissReason, NodeId, Read, StageId, TaskId};
 
+pub use self::merged::FromMerger;
 use super::locations::{Location, Locations};
+use super::mergers::Mergers;
 use super::{Source, Want};
-use crate::Time;
 use crate::policy::FEW_OUTPUTS;
+use crate::{Sabotage, Time};
 
 const WANTS_PER_REQUEST: usize = 256;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -38,6 +44,8 @@ pub struct Fetch {
     /// `None` for the store.
     pub holder: Option<Holder>,
     pub wants: Vec<Want>,
+    /// Empty unless `holder` is a merger. Then these are the holders behind it, each of the next so many wants.
+    pub behind: Vec<(Holder, u32)>,
     /// Where the store has the first want's output, if that is in a bundle.
     pub bundled: Option<Bundled>,
     pub timeout: Duration,
@@ -77,6 +85,7 @@ struct Queues {
     holders: BTreeMap<NodeId, VecDeque<Source>>,
     /// The keys of `holders`, in the order of their turns.
     turns: VecDeque<Holder>,
+    mergers: Mergers,
     store: VecDeque<Source>,
     paused: BTreeSet<(Time, Source)>,
 }
@@ -97,6 +106,7 @@ pub struct Progress {
     store_doublings: u32,
     /// How many outputs of one holder count as few: no more than it may ask the store for at once.
     few_outputs: usize,
+    sabotage: Option<Sabotage>,
 }
 
 impl Progress {
@@ -113,6 +123,7 @@ impl Progress {
             store_failures: 0,
             store_doublings: 0,
             few_outputs: FEW_OUTPUTS,
+            sabotage: None,
         }
     }
 
@@ -171,6 +182,9 @@ impl Progress {
                     location.and_then(|location| location.holder.as_ref().map(|holder| holder.id))
                 };
                 let same_holder = same_attempt && holder(latest) == holder(producer.location.as_ref());
+                // A merger is a holder too, and has probably gone if its output has moved.
+                let left = holder(producer.location.as_ref()).filter(|&before| Some(before) != holder(latest));
+                moved.extend(left.into_iter().flat_map(|worker| self.queues.mergers.retire(worker)));
                 producer.location = latest.cloned();
                 producer.store_miss = None;
                 if !same_holder {
@@ -226,7 +240,10 @@ impl Progress {
         match &producer.location {
             None => drop(self.lacking.insert(source)),
             Some(Location { holder: Some(holder), .. }) if producer.holder_miss.is_none() => {
-                self.queues.push(holder, source)
+                let is_fresh = producer.begun.is_none() && producer.rounds == 0;
+                if !(is_fresh && self.queues.mergers.push(holder, source)) {
+                    self.queues.push(holder, source);
+                }
             }
             Some(_) => self.queues.store.push_back(source),
         }
@@ -236,15 +253,17 @@ impl Progress {
     pub fn stagger(&mut self, by: usize) {
         let turns = &mut self.queues.turns;
         turns.rotate_left(by % turns.len().max(1));
+        self.queues.mergers.stagger(by);
     }
 
     pub fn next_wake(&self) -> Option<Time> {
-        self.queues.paused.first().map(|(until, _)| *until)
+        self.queues.next_round().into_iter().chain(self.queues.mergers.next_wake()).min()
     }
 
     pub fn wake(&mut self, now: Time) {
+        self.queues.mergers.wake(now);
         while let Some((_, source)) =
-            self.next_wake().filter(|until| *until <= now).and_then(|_| self.queues.paused.pop_first())
+            self.queues.next_round().filter(|until| *until <= now).and_then(|_| self.queues.paused.pop_first())
         {
             match self.producers[&source].location.as_ref().and_then(|location| location.holder.as_ref()) {
                 Some(holder) => self.queues.push(holder, source),
@@ -253,8 +272,9 @@ impl Progress {
         }
     }
 
-    pub fn next_holder_fetch(&mut self) -> Option<Fetch> {
-        let holder = self.queues.turns.pop_front()?;
+    /// Returns the next request to a peer, which is a holder or else a merger.
+    pub fn next_peer_fetch(&mut self, now: Time) -> Option<Fetch> {
+        let Some(holder) = self.queues.turns.pop_front() else { return self.next_merged_fetch(now) };
         let mut queue = self.queues.holders.remove(&holder.id).unwrap_or_default();
         let sources: Vec<Source> = queue.drain(..queue.len().min(WANTS_PER_REQUEST)).collect();
         queue.into_iter().for_each(|source| self.queues.push(&holder, source));
@@ -347,7 +367,7 @@ impl Progress {
         let wants = sources.iter().filter_map(want).collect();
         let bundled = sources.first().and_then(|source| self.producers[source].location.as_ref()?.bundled);
         let doublings = if holder.is_some() { rounds } else { rounds.max(self.store_doublings) };
-        Fetch { holder, wants, bundled, timeout: doubled(timeout, doublings), again: rounds > 0 }
+        Fetch { holder, wants, behind: Vec::new(), bundled, timeout: doubled(timeout, doublings), again: rounds > 0 }
     }
 
     fn want(&self, source: Source, location: &Location) -> Want {
@@ -363,6 +383,10 @@ impl Progress {
 }
 
 impl Queues {
+    fn next_round(&self) -> Option<Time> {
+        self.paused.first().map(|(until, _)| *until)
+    }
+
     fn push(&mut self, holder: &Holder, source: Source) {
         let queue = self.holders.entry(holder.id).or_insert_with(|| {
             self.turns.push_back(holder.clone());
@@ -377,6 +401,7 @@ impl Queues {
             !queue.is_empty()
         });
         self.turns.retain(|holder| self.holders.contains_key(&holder.id));
+        self.mergers.remove(sources);
         self.store.retain(|source| !sources.contains(source));
         self.paused.retain(|(_, source)| !sources.contains(source));
     }

@@ -16,7 +16,7 @@ use super::Usage;
 use crate::piece::{Piece, Want};
 
 /// The copies of a query go once none has been wanted for this long.
-const KEEP_FOR: Duration = Duration::from_secs(10);
+pub(super) const KEEP_FOR: Duration = Duration::from_secs(10);
 
 /// Where a piece begins: the output, the partitions that are left, and the offset in the first.
 type Start = (AttemptId, [u32; 2], u64);

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod copies;
+mod merged;
 mod output;
 mod segments;
 
@@ -13,10 +14,12 @@ use std::sync::{Arc, Weak};
 
 pub(crate) use blocks::Blocks;
 use holdfast_protocol::{AttemptId, QueryId, StageId};
+pub(crate) use merged::{Arrival, Fetched};
 pub use output::HeldOutput;
 use parking_lot::Mutex;
 
 use self::copies::Copies;
+use self::merged::Merged;
 use self::output::Located;
 use self::segments::Segments;
 use crate::piece::{Answer, Limits, Request, Want};
@@ -28,6 +31,7 @@ pub struct Outputs {
     was_read: AtomicBool,
     held: Mutex<HashMap<QueryId, BTreeMap<AttemptId, Arc<HeldOutput>>>>,
     pub(crate) copies: Copies,
+    pub(crate) merged: Merged,
     /// The first to leave memory, oldest first.
     cool: Mutex<VecDeque<Weak<HeldOutput>>>,
 }
@@ -55,6 +59,7 @@ impl Outputs {
         Arc::new(Self {
             folder,
             copies: Copies::new(usage.clone()),
+            merged: Merged::new(usage.clone()),
             usage,
             files: AtomicU64::new(0),
             was_read: AtomicBool::new(false),
@@ -78,13 +83,15 @@ impl Outputs {
 
     pub fn remove_query(&self, query: &QueryId) -> Vec<Arc<HeldOutput>> {
         self.copies.remove(query);
+        self.merged.remove(query);
         let removed = self.held.lock().remove(query);
         removed.into_iter().flat_map(BTreeMap::into_values).collect()
     }
 
-    /// Drops the copies of broadcasts that nobody has lately asked for.
+    /// Drops the copies of other workers' outputs that nobody has lately asked for.
     pub fn release_idle_copies(&self) {
         self.copies.release_idle();
+        self.merged.release_idle();
     }
 
     /// Marks the outputs of a stage as unlikely to be read again.
@@ -106,6 +113,9 @@ impl Outputs {
     pub fn give_way(&self) -> bool {
         let held: Vec<_> = self.held.lock().values().flat_map(BTreeMap::values).map(Arc::downgrade).collect();
         self.make_room(0);
+        if self.usage.squeezed.load(Relaxed) {
+            self.merged.clear();
+        }
         let mut held = held.iter().take_while(|_| !self.usage.has_room(0)).filter_map(Weak::upgrade);
         if let Err(error) = held.try_for_each(|output| output.spill()) {
             tracing::debug!(%error, "cannot move an output to the disk");

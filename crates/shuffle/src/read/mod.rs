@@ -2,6 +2,7 @@
 
 mod fetch;
 mod link_meter;
+mod merge;
 mod pace;
 mod relay;
 mod reply_times;
@@ -17,10 +18,10 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 pub use fetch::{Fetcher, Reply, Transport};
 use futures::{FutureExt, Stream};
-use holdfast_protocol::{Holder, Miss, MissReason, QueryId, Read, StageId};
-use holdfast_scheduler::Time;
+use holdfast_protocol::{Holder, Miss, MissReason, Optimization, QueryId, Read, Relays, StageId};
 pub use holdfast_scheduler::reader::Locations;
-use holdfast_scheduler::reader::{Fetch, Progress, Vanished};
+use holdfast_scheduler::reader::{Fetch, FromMerger, Progress, Vanished};
+use holdfast_scheduler::{Sabotage, Time};
 pub use link_meter::LinkMeter;
 pub use relay::RelayRecord;
 pub use reply_times::ReplyTimes;
@@ -29,6 +30,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::fetch::NoAnswer;
+use self::merge::MergeRequest;
 use self::pace::Pace;
 use self::relay::Relayed;
 use crate::ShuffleError;
@@ -59,11 +61,12 @@ pub struct Input {
     pub read: Read,
     /// Of the one history of `stage` that the attempt was named.
     pub locations: watch::Receiver<Locations>,
-    /// Present for a broadcast that spreads through a tree of workers: those to read it through, nearest first.
-    pub relays: Option<Arc<[Holder]>>,
+    /// `None` if it is read from its holders.
+    pub relays: Option<Arc<Relays>>,
     pub observer: Arc<dyn Observer>,
     /// Of a short query. It turns to the store soon if a holder is silent, since a needless save costs it little.
     pub is_urgent: bool,
+    pub sabotage: Option<Sabotage>,
 }
 
 impl Input {
@@ -72,8 +75,12 @@ impl Input {
     pub fn open(&self, schema: SchemaRef) -> impl Stream<Item = Result<RecordBatch, ShuffleError>> + Send + use<> {
         let mut input = self.clone();
         input.locations.mark_changed();
+        let mut progress = Progress::new(input.stage, &input.read);
+        if let Some(Relays::Mergers(mergers, _)) = input.relays.as_deref() {
+            progress.use_mergers(mergers, input.sabotage);
+        }
         let reader = Reader {
-            progress: Progress::new(input.stage, &input.read),
+            progress,
             pace: Pace::new(pace::PEERS, input.fetcher.limits()),
             store_pace: Pace::new(pace::STORE, input.fetcher.limits()),
             input,
@@ -206,7 +213,7 @@ impl Reader {
         // A holder that is being tried again is probably still down, and must not keep the others waiting.
         let counted = |flight: &&Flight| flight.fetch.holder.is_some() && !flight.fetch.again;
         while let Some(limits) = self.pace.next(self.flights.iter().filter(counted).count())
-            && let Some(fetch) = self.progress.next_holder_fetch()
+            && let Some(fetch) = self.progress.next_peer_fetch(self.now())
         {
             self.launch(fetch, limits);
         }
@@ -228,19 +235,27 @@ impl Reader {
         let on_delay = move |reason| observer.missing(vec![Miss { reason, ..miss }]);
         // What has failed before is settled with the holder alone.
         let relays = self.input.relays.clone().filter(|_| !again);
+        let holders = fetch.behind.clone();
         let outcome = self.input.fetcher.io.spawn(async move {
-            let outcome = match holder {
-                Some(holder) if let Some(relays) = relays.filter(|_| holder.id != fetcher.me) => {
-                    let relayed = Relayed::new(request, &relays, holder);
+            let outcome = match (holder, relays.as_deref()) {
+                (Some(merger), Some(Relays::Mergers(_, range))) if !holders.is_empty() => {
+                    fetcher
+                        .ask_merger(&merger, MergeRequest { request, holders, range: range.clone() }, is_urgent)
+                        .await
+                }
+                (Some(holder), Some(Relays::Tree(relays))) if holder.id != fetcher.me => {
+                    let relayed = Relayed::new(request, relays, holder);
                     return match fetcher.ask_through_relays(&relayed, timeout, is_urgent, on_delay).await {
                         Ok((answers, from)) => (Ok(answers), Some(from)),
                         Err(NoAnswer) => (Err(NoAnswer), None),
                     };
                 }
                 // The store and the owner come first. A later round asks the holder, and finds out if it is back.
-                Some(holder) if !again && fetcher.silent.contains(&holder.id, Instant::now()) => Err(NoAnswer),
-                Some(holder) => fetcher.ask_holder(&holder, &request, timeout, is_urgent && !again, on_delay).await,
-                None => fetcher.ask_store(&request, bundled, timeout, again).await.map(|answer| vec![answer]),
+                (Some(holder), _) if !again && fetcher.silent.contains(&holder.id, Instant::now()) => Err(NoAnswer),
+                (Some(holder), _) => {
+                    fetcher.ask_holder(&holder, &request, timeout, is_urgent && !again, on_delay).await
+                }
+                (None, _) => fetcher.ask_store(&request, bundled, timeout, again).await.map(|answer| vec![answer]),
             };
             (outcome, None)
         });
@@ -248,6 +263,10 @@ impl Reader {
     }
 
     fn land(&mut self, fetch: Fetch, (outcome, relay): Landed) -> Result<(), Vanished> {
+        if let Some(merger) = fetch.holder.as_ref().filter(|_| !fetch.behind.is_empty()) {
+            self.land_merged(merger, fetch.wants, outcome);
+            return Ok(());
+        }
         let holder = fetch.holder.as_ref().map(|holder| holder.id);
         let mut wants = fetch.wants.into_iter();
         match (outcome, holder) {
@@ -274,6 +293,24 @@ impl Reader {
             }
         }
         Ok(())
+    }
+
+    fn land_merged(&mut self, merger: &Holder, wants: Vec<Want>, outcome: Outcome) {
+        let Ok(answers) = outcome else {
+            return self.progress.merger_unreachable(merger.id, wants.iter().map(Want::source));
+        };
+        let bytes = answers.iter().map(Answer::bytes).sum();
+        self.pace.note_reply(bytes);
+        self.input.observer.fetched(bytes, Some(merger));
+        Optimization::MergedShuffle.record(1);
+        let mut answers = answers.into_iter();
+        let outcome = |mut want: Want| match answers.next().map(|answer| self.accept(answer, &mut want)) {
+            Some(true) => FromMerger::Given(want),
+            Some(false) => FromMerger::Lacking(want.source()),
+            None => FromMerger::Unanswered(want.source()),
+        };
+        let outcomes = wants.into_iter().map(outcome).collect();
+        self.progress.merger_answered(merger.id, outcomes, &self.input.locations.borrow());
     }
 
     /// Takes all of a piece or none of it.

@@ -10,6 +10,7 @@
 //! - Only what the holder itself does is reported to the owner. A relay cannot cause a rebuild.
 
 use std::future::pending;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::fetch::NoAnswer;
+use super::merge::MergeRequest;
 use super::{Fetcher, Outcome, ReplyTimes};
 use crate::format::Name;
 use crate::piece::{Answer, Limits, Piece, Request};
@@ -33,19 +35,31 @@ const LIMITS: Limits = Limits { enough_bytes: 1 << 20, most_bytes: 1 << 20 };
 const LEAST_WAIT: Duration = Duration::from_secs(1);
 const MOST_WAIT: Duration = Duration::from_secs(4);
 /// For each silence of a holder that is asked on behalf of another worker.
-const HOLDER_PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const HOLDER_PATIENCE: Duration = Duration::from_secs(2);
 const AVOID_FOR: Duration = Duration::from_secs(10);
 
-/// What this worker has seen of relays. It says nothing about them as holders.
+/// What this worker has seen of relays and mergers. It says nothing about them as holders.
 pub struct RelayRecord {
-    avoided: SilentPeers<NodeId>,
+    pub(super) avoided: SilentPeers<NodeId>,
     reply_times: ReplyTimes,
+    pub(super) merger_times: ReplyTimes,
 }
 
 impl Default for RelayRecord {
     fn default() -> Self {
-        Self { avoided: SilentPeers::new(AVOID_FOR), reply_times: ReplyTimes::default() }
+        Self {
+            avoided: SilentPeers::new(AVOID_FOR),
+            reply_times: ReplyTimes::default(),
+            merger_times: ReplyTimes::default(),
+        }
     }
+}
+
+/// A request for outputs that other workers hold.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Through {
+    Tree(Relayed),
+    Merger(MergeRequest),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,11 +78,27 @@ impl Relayed {
 
 impl Fetcher {
     /// Answers a request that a peer has made through this worker. The reply is the concatenation of the result.
-    pub async fn serve_as_relay(&self, request: &[u8]) -> Result<Vec<Bytes>, DecodeError> {
-        let Relayed { request, relays, holder } = codec::decode(request)?;
-        let relayed = Relayed::new(request, &relays, holder);
-        let answers = self.ask_through_relays(&relayed, HOLDER_PATIENCE, false, drop).await;
-        Ok(wire::encode_reply(answers.map_or_else(|NoAnswer| vec![Answer::Lost], |(answers, _)| answers)))
+    pub async fn serve_as_relay(self: &Arc<Self>, request: &[u8]) -> Result<Vec<Bytes>, DecodeError> {
+        let answers = match codec::decode(request)? {
+            Through::Merger(request) => self.merge(request).await,
+            Through::Tree(Relayed { request, relays, holder }) => {
+                let relayed = Relayed::new(request, &relays, holder);
+                let answers = self.ask_through_relays(&relayed, HOLDER_PATIENCE, false, drop).await;
+                answers.map_or_else(|NoAnswer| vec![Answer::Lost], |(answers, _)| answers)
+            }
+        };
+        Ok(wire::encode_reply(answers))
+    }
+
+    pub(super) fn is_worth_relaying(&self, relay: NodeId, now: Instant) -> bool {
+        !self.relays.avoided.contains(&relay, now) && !self.silent.contains(&relay, now)
+    }
+
+    /// Returns the answers as they came, and at least one.
+    pub(super) async fn ask_through(&self, relay: &Holder, request: &Through) -> Outcome {
+        let reply = self.transport.relay(&relay.url, codec::encode(request)).await.map_err(|_| NoAnswer)?;
+        let reply = self.receive(reply, MOST_WAIT).await.map_err(|_| NoAnswer)?;
+        wire::decode_reply(reply).map_err(|_| NoAnswer)
     }
 
     /// Like `ask_holder`, and any failure is the holder's own. Also returns which worker the answers came from.
@@ -111,10 +141,7 @@ impl Fetcher {
         ask_holder: impl Future<Output = Outcome>,
     ) -> Result<(Vec<Answer>, &'a Holder), NoAnswer> {
         let (record, began) = (&self.relays, Instant::now());
-        let is_worth_asking = |&at: &usize| {
-            let id = &relays[at].id;
-            *id != self.me && !record.avoided.contains(id, began) && !self.silent.contains(id, began)
-        };
+        let is_worth_asking = |&at: &usize| relays[at].id != self.me && self.is_worth_relaying(relays[at].id, began);
         let mut untried = (0..relays.len()).filter(is_worth_asking);
         let mut wait = record.reply_times.patience().clamp(LEAST_WAIT, MOST_WAIT);
         let (mut flights, mut late) = (FuturesUnordered::new(), Vec::new());
@@ -161,10 +188,9 @@ impl Fetcher {
 
     /// Returns only pieces that are verified, and none if the relay could not get any.
     async fn ask_relay(&self, relay: &Holder, onward: Relayed) -> Outcome {
-        let reply = self.transport.relay(&relay.url, codec::encode(&onward)).await.map_err(|_| NoAnswer)?;
-        let reply = self.receive(reply, MOST_WAIT).await.map_err(|_| NoAnswer)?;
-        let mut answers = wire::decode_reply(reply).map_err(|_| NoAnswer)?;
-        match (verified(&onward.request, &answers).count(), &answers[0]) {
+        let request = onward.request.clone();
+        let mut answers = self.ask_through(relay, &Through::Tree(onward)).await?;
+        match (verified(&request, &answers).count(), &answers[0]) {
             (0, Answer::Piece(_)) => return Err(NoAnswer),
             (good, _) => answers.truncate(good),
         }

@@ -1,6 +1,7 @@
 //! A reader against a few holders and a store, each of which can fail.
 
 mod bundles;
+mod mergers;
 mod relays;
 
 use std::collections::HashMap;
@@ -23,6 +24,7 @@ use super::*;
 use crate::testing::{attempt, memory_store, query};
 use crate::*;
 
+const WORKERS: usize = 7;
 const PARTITIONS: u32 = 4;
 const PLENTY: u64 = 1 << 30;
 /// Every value is rotated by this much, so that each is stored in eight bytes.
@@ -41,6 +43,7 @@ enum Fault {
 struct Record {
     faults: HashMap<usize, Fault>,
     requests: usize,
+    relayed: usize,
     misses: Vec<Miss>,
     /// The tasks whose holders have been reported as slow.
     slow: Vec<u32>,
@@ -70,7 +73,12 @@ impl Transport for Network {
     async fn relay(&self, url: &str, body: Bytes) -> io::Result<Reply> {
         let relay: usize = url.parse().unwrap();
         tokio::task::yield_now().await;
-        self.deliver(relay, self.fetcher(relay, &memory_store()).serve_as_relay(&body).await.unwrap().concat()).await
+        self.record.lock().relayed += 1;
+        self.deliver(
+            relay,
+            Arc::new(self.fetcher(relay, &memory_store())).serve_as_relay(&body).await.unwrap().concat(),
+        )
+        .await
     }
 }
 
@@ -140,7 +148,7 @@ struct Fleet {
 impl Fleet {
     fn new(rows: i64, memory_bytes: u64) -> Self {
         let folder = TempDir::new().unwrap();
-        let holders = (0..3).map(|_| Outputs::new(folder.path().into(), memory_bytes)).collect();
+        let holders = (0..WORKERS).map(|_| Outputs::new(folder.path().into(), memory_bytes)).collect();
         let network = Network { holders, record: Arc::default() };
         Self { network, store: memory_store(), locations: watch::Sender::default(), rows, folder }
     }
@@ -174,7 +182,7 @@ impl Fleet {
     }
 
     fn locate(&self, task: u32, source: OutputLocation) {
-        let holders = (0..3).map(holder).collect();
+        let holders = (0..WORKERS).map(holder).collect();
         let patch = ShuffleLocations {
             store_window: 64,
             pieces: Vec::new(),
@@ -204,6 +212,7 @@ impl Fleet {
             relays: None,
             observer: Arc::new(self.network.clone()),
             is_urgent: false,
+            sabotage: None,
         }
     }
 

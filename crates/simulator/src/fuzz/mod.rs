@@ -61,6 +61,8 @@ pub struct Options {
     pub unread_bytes: Option<u64>,
     /// Half of the readers come only when the faults are over.
     pub late_readers: bool,
+    /// Shuffles are merged on fleets of any size.
+    pub merging: bool,
     /// Makes each of the pools a zone.
     pub zones: bool,
     /// Makes every query a write, and lays faults in wait for the steps of its commit.
@@ -91,6 +93,7 @@ pub struct Summary {
     /// How many of the failed ended with `COMMIT_UNKNOWN`.
     pub unknown: u64,
     pub counters: Counters,
+    pub merged_outputs: u64,
     /// Of every event of every seed.
     pub fingerprint: u64,
     pub violations: Vec<(u64, Violation)>,
@@ -112,6 +115,7 @@ pub fn run_seed(seed: u64, options: Options) -> Summary {
         cancelled: count(QueryState::Cancelled),
         unknown: logs().filter(|log| log.error().is_some_and(|it| it.code == ErrorCode::CommitUnknown)).count() as u64,
         counters: world.counters(),
+        merged_outputs: world.measures.merged_outputs,
         fingerprint: world.fingerprint(),
         violations: result.err().map(|violation| (seed, violation)).into_iter().collect(),
     }
@@ -126,7 +130,17 @@ pub fn run_seeds(seeds: Range<u64>, options: Options) -> Summary {
 fn settings(
     random: &mut Random,
     Options {
-        mix, sabotage, commit_sabotage, long_after, unread_bytes, zones, writes, restores, queries_at_once, ..
+        mix,
+        sabotage,
+        commit_sabotage,
+        long_after,
+        unread_bytes,
+        zones,
+        merging,
+        writes,
+        restores,
+        queries_at_once,
+        ..
     }: Options,
 ) -> Settings {
     use Durability::{Adaptive, Drain, Lineage, Restart, WriteThrough};
@@ -156,6 +170,9 @@ fn settings(
     settings.worker.write_behind_after = random.seconds(0.1..5.0);
     settings.worker.unsaved_cap_bytes = random.one_of([4 << 20, 1 << 30]);
     (settings.owner.sabotage, settings.worker.sabotage) = (sabotage, sabotage);
+    if merging {
+        settings.owner.merge_above_holders = 1;
+    }
     if zones {
         settings.owner.span_zones_after = Duration::from_millis(random.one_of([100, 1000, 60_000]));
     }
@@ -255,6 +272,7 @@ impl Summary {
         self.failed += other.failed;
         self.cancelled += other.cancelled;
         self.unknown += other.unknown;
+        self.merged_outputs += other.merged_outputs;
         self.counters.add(&other.counters);
         self.fingerprint ^= other.fingerprint;
         self.violations.extend(other.violations);

@@ -32,6 +32,8 @@ pub struct Host {
     pub skew: Duration,
     pub sending: Pipe,
     pub receiving: Pipe,
+    /// The thread that deals with requests between workers, in microseconds.
+    pub network_cpu: Pipe,
     store_reads: Pipe,
     store_writes: Pipe,
 }
@@ -51,7 +53,7 @@ impl Host {
         let [sending, receiving, store_reads, store_writes] =
             [links.network, links.network, links.store_reads, links.store_writes].map(|rate| Pipe::new(rate as f64));
         let (life, frozen_until) = (Life::Up, Time::default());
-        Self { life, frozen_until, skew, sending, receiving, store_reads, store_writes }
+        Self { life, frozen_until, skew, sending, receiving, network_cpu: Pipe::new(1e6), store_reads, store_writes }
     }
 
     /// Returns when so many bytes have come from the store, as far as this node is the limit.

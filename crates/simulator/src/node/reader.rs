@@ -1,11 +1,16 @@
 //! One read of one attempt: the production reader's decisions, with its fetches carried out in simulated time.
 
+mod relays;
+
 use std::ops::Range;
+use std::sync::Arc;
 
-use holdfast_protocol::{Bundled, Generation, Miss, MissReason, Read, ShuffleLocations, StageId};
-use holdfast_scheduler::Time;
+use holdfast_protocol::{AttemptId, Bundled, Generation, Miss, MissReason, Read, Relays, ShuffleLocations, StageId};
 use holdfast_scheduler::reader::{Fetch, Locations, Progress, Source, Vanished, Want};
+use holdfast_scheduler::{Sabotage, Time};
 
+pub use self::relays::Copies;
+use super::peers::Asked;
 use crate::model::data::{self, Draws};
 use crate::model::network::{Endpoint, Life};
 use crate::random::mix;
@@ -25,8 +30,10 @@ pub(super) struct Haul {
     pub pieces: u32,
     pub has_half: bool,
     pub has_later_pieces: bool,
-    pub peer_pieces: u64,
+    pub peer_requests: u64,
     pub peer_bytes: u64,
+    /// Those that came down a tree, and have passed the worker's link by `sent`.
+    pub relayed_bytes: u64,
     pub cross_zone_bytes: u64,
     /// When the last holder has sent its part.
     pub sent: Time,
@@ -71,6 +78,8 @@ pub(super) struct Reader {
     pub stage: StageId,
     pub history: Generation,
     read: Read,
+    relays: Option<Arc<Relays>>,
+    asked: Asked,
     /// Of the input stage.
     partitions: u32,
     is_fine_grained: bool,
@@ -84,13 +93,33 @@ pub(super) struct Reader {
 
 impl Reader {
     /// Readers begin at different producers, as `stagger` says.
-    pub fn new((stage, history): (StageId, Generation), read: Read, partitions: u32, stagger: u64) -> Self {
+    pub fn new(
+        (stage, history): (StageId, Generation),
+        read: Read,
+        relays: Option<Relays>,
+        partitions: u32,
+        stagger: u64,
+    ) -> Self {
         let (producers, wanted) = (read.producers.len() as u32, read.partitions.len() as u32);
         let is_fine_grained = producers as usize * wanted as usize <= FINE_GRAINED;
         let pieces = producers * if is_fine_grained { wanted } else { wanted.min(1) };
         let unopened = 0..if pieces == 0 { 0 } else { producers.div_ceil(WINDOW) };
-        let (windows, sum, draws) = Default::default();
-        Self { stage, history, read, partitions, is_fine_grained, pieces, stagger, unopened, windows, sum, draws }
+        let (relays, (asked, windows, sum, draws)) = (relays.map(Arc::new), Default::default());
+        Self {
+            stage,
+            history,
+            read,
+            relays,
+            asked,
+            partitions,
+            is_fine_grained,
+            pieces,
+            stagger,
+            unopened,
+            windows,
+            sum,
+            draws,
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -117,13 +146,21 @@ impl Reader {
         self.windows.iter_mut().filter(concerns).fold(false, |moved, window| window.follow(locations) | moved)
     }
 
-    fn open_window(&mut self, locations: &Locations) -> Option<Window> {
+    /// Those of which the next piece is.
+    fn next_partitions(&self, want: &Want) -> Range<u32> {
+        want.partitions.start..if self.is_fine_grained { want.partitions.start + 1 } else { want.partitions.end }
+    }
+
+    fn open_window(&mut self, locations: &Locations, sabotage: Option<Sabotage>) -> Option<Window> {
         let (count, all) = (self.unopened.end, &self.read.producers);
         let nth = ((u64::from(self.unopened.next()?) + self.stagger % u64::from(count)) % u64::from(count)) as u32;
         let producers = all.start + nth * WINDOW..all.end.min(all.start + (nth + 1) * WINDOW);
         let read = Read { producers: producers.clone(), partitions: self.read.partitions.clone() };
         let (silent, queued, vanished) = Default::default();
         let mut window = Window { producers, progress: Progress::new(self.stage, &read), silent, queued, vanished };
+        if let Some(Relays::Mergers(mergers, _)) = self.relays.as_deref() {
+            window.progress.use_mergers(mergers, sabotage);
+        }
         window.follow(locations);
         window.progress.stagger(self.stagger as u32 as usize);
         Some(window)
@@ -150,7 +187,8 @@ impl World {
     pub(super) fn read_some(&mut self, mut turn: Turn<'_>) -> Result<Haul, Vanished> {
         let mut open = std::mem::take(&mut turn.reader.windows).into_iter();
         while !turn.is_over()
-            && let Some(mut window) = open.next().or_else(|| turn.reader.open_window(turn.locations))
+            && let Some(mut window) =
+                open.next().or_else(|| turn.reader.open_window(turn.locations, self.settings.worker.sabotage))
         {
             let queued_elsewhere = turn.reader.windows.iter().chain(open.as_slice()).map(|it| it.queued.len()).sum();
             self.run_fetches(&mut turn, &mut window, queued_elsewhere)?;
@@ -179,7 +217,7 @@ impl World {
             }
         }
         while !turn.is_over() {
-            if let Some(fetch) = window.progress.next_holder_fetch() {
+            if let Some(fetch) = window.progress.next_peer_fetch(self.now) {
                 let gives_up = self.now + fetch.timeout;
                 self.ask_holder(turn, window, fetch, gives_up);
             } else if window.queued.len() + queued_elsewhere < turn.locations.store_window()
@@ -204,40 +242,67 @@ impl World {
         (fetch, ends, served.is_some())
     }
 
-    fn ask_holder(&mut self, turn: &mut Turn<'_>, window: &mut Window, fetch: Fetch, gives_up: Time) {
+    fn ask_holder(&mut self, turn: &mut Turn<'_>, window: &mut Window, mut fetch: Fetch, gives_up: Time) {
         let id = fetch.holder.as_ref().expect("it is a fetch to a holder").id;
         let (holder, now) = (id.number() as usize, self.now);
+        let (relays, is_to_merger) = (turn.reader.relays.clone(), !fetch.behind.is_empty());
+        if let Some(Relays::Tree(tree)) = relays.as_deref().filter(|_| !fetch.again && holder != turn.worker) {
+            self.ask_tree(turn, &mut window.progress, &mut fetch, tree);
+            if fetch.wants.is_empty() {
+                return;
+            }
+        }
         let connects = self.network.connects(now, Endpoint::Worker(turn.worker), Endpoint::Worker(holder));
         let host = self.workers[holder].host;
-        if holder != turn.worker && !(connects && host.is_responsive(now)) {
+        if !self.answers(turn.worker, holder) {
             if now >= gives_up || (connects && host.life == Life::Killed) {
-                return window.progress.holder_unreachable(id, tasks(&fetch), now);
+                return match is_to_merger {
+                    true => window.progress.merger_unreachable(id, tasks(&fetch)),
+                    false => window.progress.holder_unreachable(id, tasks(&fetch), now),
+                };
             }
             let look_again = if host.frozen_until > now { host.frozen_until.min(gives_up) } else { gives_up };
             let report_at = Time::from((gives_up + Fetch::REPORT_SILENCE_AFTER) - Time::from(fetch.timeout));
-            turn.haul.silences.extend((report_at <= now).then(|| fetch.delay(MissReason::HolderSilent)));
+            turn.haul
+                .silences
+                .extend((report_at <= now && !is_to_merger).then(|| fetch.delay(MissReason::HolderSilent)));
             let look_again = if now < report_at { look_again.min(report_at) } else { look_again };
             return window.silent.push((fetch, gives_up, look_again));
         }
+        if let Some(Relays::Mergers(_, range)) = relays.as_deref().filter(|_| is_to_merger) {
+            return self.ask_merger(turn, &mut window.progress, fetch, range);
+        }
         for mut want in fetch.wants {
-            let execution = self.queries[turn.query].executions.get(want.output).expect("locations name what has run");
             if turn.is_over() {
                 window.progress.resume(want.source());
-            } else if (execution.held && execution.worker == holder) || execution.copies.contains(&holder) {
+            } else if self.holds(turn.query, holder, want.output) {
                 let bytes = self.take_piece(turn, &mut want);
-                if holder != turn.worker {
-                    self.workers[holder].was_read = true;
-                    (turn.haul.peer_pieces, turn.haul.peer_bytes) =
-                        (turn.haul.peer_pieces + 1, turn.haul.peer_bytes + bytes);
-                    let zone = |index: usize| self.workers[index].pool % self.settings.zones;
-                    turn.haul.cross_zone_bytes += if zone(holder) == zone(turn.worker) { 0 } else { bytes };
-                    turn.haul.sent = turn.haul.sent.max(self.workers[holder].host.sending.pass(now, bytes));
-                }
+                self.serve(turn, holder, bytes);
                 window.progress.advanced(want, false, turn.locations);
             } else {
                 window.progress.holder_lost(want.source());
             }
         }
+    }
+
+    /// The peer sends the reader one piece.
+    fn serve(&mut self, turn: &mut Turn<'_>, peer: usize, bytes: u64) {
+        if peer == turn.worker {
+            return;
+        }
+        let haul = &mut turn.haul;
+        if turn.reader.asked.insert(peer) {
+            haul.peer_requests += 1;
+            haul.sent = haul.sent.max(self.request(turn.worker, peer));
+        }
+        haul.peer_bytes += bytes;
+        haul.cross_zone_bytes += if self.share_a_zone(peer, turn.worker) { 0 } else { bytes };
+        haul.sent = haul.sent.max(self.send_off(peer, turn.worker, bytes));
+    }
+
+    fn bytes_of(&self, turn: &Turn<'_>, output: AttemptId, partitions: usize) -> u64 {
+        let execution = self.queries[turn.query].executions.get(output).expect("locations name what has run");
+        execution.bytes * partitions as u64 / u64::from(turn.reader.partitions)
     }
 
     fn ask_store(
@@ -262,11 +327,10 @@ impl World {
 
     /// Returns its bytes. The halves of a partition add up to it only if they come from the same attempt.
     fn take_piece(&mut self, turn: &mut Turn<'_>, want: &mut Want) -> u64 {
-        let reader = &mut *turn.reader;
+        let taken = turn.reader.next_partitions(want);
+        let (bytes, reader) = (self.bytes_of(turn, want.output, taken.len()), &mut *turn.reader);
         let execution = self.queries[turn.query].executions.get_mut(want.output).expect("it was just found");
         let (first, attempt) = (want.partitions.start, want.output.attempt);
-        let taken = first..if reader.is_fine_grained { first + 1 } else { want.partitions.end };
-        let bytes = execution.bytes * taken.len() as u64 / u64::from(reader.partitions);
         let first_half = mix(attempt.epoch.0.into(), attempt.number.into());
         let is_halved = reader.is_fine_grained && mix(reader.stagger, first.into()).is_multiple_of(HALVED);
         execution.read = true;

@@ -99,12 +99,7 @@ impl Query {
             waits_for_store: self.workload.waits_for_store(stage.id()),
             has_backlog: stage.need().pending().len() > BACKLOG_PER_SLOT * shared.fleet.placement.slots() as usize,
         };
-        let enough = self.breadths.enough(stage, self.workload.cpu_us(shared, stage), &shared.fleet.placement);
-        let placed = match enough.filter(|_| !first.was_launched()) {
-            Some(workers) => placing.place_among(workers),
-            None => placing.place(),
-        };
-        let Some((index, worker)) = placed else { return false };
+        let Some((index, worker)) = placing.place() else { return false };
         let Some(allowed_result_bytes) = self.allowance(shared, stage.task_id(index)) else { return false };
         let scan_key = stage.definition().tasks[index as usize].scan_key;
         self.launch(
@@ -149,7 +144,7 @@ impl Query {
         self.send_locations(shared, task.stage, worker);
         self.flow.note_launch(id, allowed_result_bytes);
         let mut launch = Launch { allowed_result_bytes, ..self.describe(shared, id, piece, worker, rebuild) };
-        launch.relays = self.relays(&shared.fleet, task.stage, &launch.task, worker);
+        launch.relays = self.relays(shared, task, &launch.task, worker);
         if self.is_early(task.stage) {
             shared.counters.count(Event::EarlyLaunched);
             if Sabotage::Overlap.is_on(shared.settings.sabotage) {
@@ -183,7 +178,6 @@ impl Query {
                 .rebuilds
                 .spend(stage.tally().mean_bytes() / u64::from(piece.map_or(1, |_| stage.pieces_of(task.index))));
         }
-        self.breadths.note_launch(stage, worker);
         let rerun = stage.launch(task.index, piece, self.recorder.age_ms(shared.now));
         self.attempts.start(&mut shared.fleet, (id, piece), worker, shared.now, rerun, self.is_counted(task));
         self.note_wait(shared);

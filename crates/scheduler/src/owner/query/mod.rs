@@ -12,9 +12,9 @@
 //! | `exchange` | Where each output of a stage is, and what its readers are told |
 //! | `attempts` | What is running, and where |
 //! | `homes` | Which worker has the data of each scan's task, or is fetching it |
-//! | `breadths` | Which workers a stage of small tasks keeps to |
 //! | `speeds` | How fast each worker runs each stage |
 //! | `trees` | Through which workers each reads a broadcast |
+//! | `grids` | Which workers merge a wide shuffle for its readers |
 //! | `restores` | When saved outputs get new holders, and how many at once |
 //! | `congestion` | Which stages run only a few readers at a time, so that those finish before their workers go |
 //! | `refusals` | Which saved outputs the store will not give, and how long to wait for them |
@@ -59,7 +59,6 @@ mod appeal;
 mod attempts;
 mod blame;
 mod branches;
-mod breadth;
 mod checkpoints;
 mod commit;
 mod congestion;
@@ -74,6 +73,7 @@ mod latency;
 mod launch;
 mod limits;
 mod loss;
+mod merging;
 mod orders;
 mod outcomes;
 mod overlap;
@@ -116,7 +116,6 @@ use holdfast_protocol::{
 };
 
 use self::attempts::Attempts;
-use self::breadth::Breadths;
 use self::checkpoints::Checkpoints;
 use self::commit::Commit;
 use self::congestion::Congestion;
@@ -177,10 +176,10 @@ pub(super) struct Query {
     homes: Homes,
     speeds: Speeds,
     stealing: Stealing,
-    breadths: Breadths,
     /// The last stage whose tasks the convoys have been told of.
     offered: Option<StageId>,
     trees: relays::Trees,
+    grids: merging::Grids,
     restorer: Restorer,
     refusals: Refusals,
     congestion: Congestion,
@@ -235,6 +234,7 @@ impl Query {
             graph: Graph::default(),
             attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),
             trees: relays::Trees::default(),
+            grids: merging::Grids::default(),
             restorer: Restorer::default(),
             refusals: Refusals::default(),
             congestion: Congestion::default(),
@@ -243,7 +243,6 @@ impl Query {
             homes: Homes::default(),
             speeds: Speeds::default(),
             stealing: Stealing::default(),
-            breadths: Breadths::default(),
             offered: None,
             planning: Planning::default(),
             publication: Publication::default(),

@@ -122,13 +122,6 @@ impl Placing<'_> {
         self.homes.longest_queue()?.1.back().copied().filter(|&index| self.is_due(index))
     }
 
-    /// The first task goes to whichever of these has least of the query.
-    pub fn place_among(&self, workers: &BTreeSet<NodeId>) -> Option<(u32, NodeId)> {
-        let first = self.stage.need().pending()[0];
-        let able = workers.iter().filter(|&&worker| self.placement.slots_of(worker) > 0 && self.suits(first, worker));
-        Some((first, *able.min_by_key(|&&worker| self.attempts.count_on(worker, self.stage.id()))?))
-    }
-
     /// Returns the worker that would end a rebuild first, since every reader waits for the last of them. Attempts of later
     /// stages do not count, as they are among those that wait. A piece may wait its turn on a full worker, if that is much the
     /// sooner.

@@ -14,14 +14,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use holdfast_protocol::{Holder, NodeId, StageId, Task};
+use holdfast_protocol::{Holder, NodeId, Read, Relays, StageId, Task, TaskId};
 
 use super::Query;
 use super::graph::StageState;
+use crate::owner::Shared;
 use crate::owner::fleet::Fleet;
 
 /// A worker serves as many readers as take about this much, since a further hop would cost them more than the wait.
-const SERVED_BYTES: u64 = 8 << 20;
+pub(super) const SERVED_BYTES: u64 = 8 << 20;
 /// The CPU time of a request, as bytes of rows.
 const REQUEST_BYTES: u64 = 128 << 10;
 const LEAST_CHILDREN: u64 = 3;
@@ -70,28 +71,36 @@ impl Tree {
 }
 
 impl Query {
-    /// Returns `Launch::relays` for a task of `reader`.
-    pub(super) fn relays(
+    /// Returns `Launch::relays` for an attempt of `id`, whose reads are those of `task`.
+    pub(super) fn relays(&mut self, shared: &Shared, id: TaskId, task: &Task, worker: NodeId) -> Vec<Option<Relays>> {
+        let for_read = |(port, read)| {
+            self.mergers(shared, id, port).or_else(|| self.ancestors(&shared.fleet, id.stage, port, read, worker))
+        };
+        task.reads.iter().enumerate().map(for_read).collect()
+    }
+
+    /// `None` unless the read is of a broadcast with more readers than its tree has roots.
+    fn ancestors(
         &mut self,
         fleet: &Fleet,
         reader: StageId,
-        task: &Task,
+        port: usize,
+        read: &Read,
         worker: NodeId,
-    ) -> Vec<Option<Vec<Holder>>> {
+    ) -> Option<Relays> {
         let readers = self.graph[reader].tasks().len().min(fleet.placement.workers());
-        let Some(info) = fleet.info(worker).filter(|_| readers as u64 > LEAST_CHILDREN) else { return Vec::new() };
-        let as_relay = |id| {
-            let info = fleet.info(id).filter(|_| fleet.is_active(id) && fleet.sickness(id).is_none())?;
-            Some(Holder { id, url: info.url.clone(), zone: info.zone.clone() })
-        };
-        let mut relays = Vec::new();
-        for (input, read) in self.graph.inputs(reader).zip(&task.reads) {
-            let tree = input.is_all_in(read).then(|| self.trees.entry(input.id()).or_insert_with(|| Tree::of(input)));
-            let ancestors = tree.filter(|tree| readers > tree.roots).map(|tree| tree.ancestors(worker, &info.zone));
-            relays.push(ancestors.map(|ancestors| ancestors.into_iter().filter_map(as_relay).collect()));
-        }
-        relays
+        let input = &self.graph[self.graph[reader].definition().inputs[port]];
+        let info = fleet.info(worker).filter(|_| readers as u64 > LEAST_CHILDREN && input.is_all_in(read))?;
+        let tree = self.trees.entry(input.id()).or_insert_with(|| Tree::of(input));
+        let ancestors = (readers > tree.roots).then(|| tree.ancestors(worker, &info.zone))?;
+        Some(Relays::Tree(ancestors.into_iter().filter_map(|id| as_relay(fleet, id)).collect()))
     }
+}
+
+/// `None` for a worker that others should not be made to depend on.
+pub(super) fn as_relay(fleet: &Fleet, id: NodeId) -> Option<Holder> {
+    let info = fleet.info(id).filter(|_| fleet.is_active(id) && fleet.sickness(id).is_none())?;
+    Some(Holder { id, url: info.url.clone(), zone: info.zone.clone() })
 }
 
 #[cfg(test)]

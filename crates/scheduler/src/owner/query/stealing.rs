@@ -217,9 +217,7 @@ impl Query {
     ) -> BTreeMap<(u64, NodeId), Thief> {
         let (placement, zone) = (&shared.fleet.placement, self.zone_for(stage));
         let mut workers: BTreeSet<_> = estimator.measured_workers().collect();
-        if self.breadths.enough(stage, self.workload.cpu_us(shared, stage), placement).is_none() {
-            workers.extend(placement.least_busy_few(zone, self.lane()));
-        }
+        workers.extend(placement.least_busy_few(zone, self.lane()));
         let has_waiting_readers = self.is_rebuild(stage);
         let thief = |worker| {
             let slots = placement.slots_of(worker);

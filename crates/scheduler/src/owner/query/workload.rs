@@ -141,11 +141,6 @@ impl Workload {
         }
     }
 
-    /// Of all the stage's tasks, done and to do.
-    pub fn cpu_us(&self, shared: &Shared, stage: &StageState) -> u64 {
-        self.estimate(shared, stage).all.cpu_us
-    }
-
     /// Of a mean task of the stage.
     pub fn task_work_us(&self, shared: &Shared, stage: &StageState) -> u64 {
         self.estimate(shared, stage).all.work_us() / stage.tasks().len() as u64

@@ -13,7 +13,7 @@ fn fleet(memory_bytes: u64) -> Fleet {
 async fn read(fleet: &Fleet, reader: usize, relays: &[usize]) {
     let input = Input {
         fetcher: Arc::new(fleet.network.fetcher(reader, &fleet.store)),
-        relays: Some(relays.iter().copied().map(holder).collect()),
+        relays: Some(Relays::Tree(relays.iter().copied().map(holder).collect()).into()),
         ..fleet.input(0..2, 0..PARTITIONS + 1)
     };
     fleet.assert_complete(values_of(input).try_concat().await.unwrap(), 0..2, 0..PARTITIONS);
@@ -68,7 +68,7 @@ async fn a_relay_does_not_answer_for_an_attempt_with_the_rows_of_another() {
     let fleet = fleet(PLENTY);
     read(&fleet, 1, &[]).await;
     fleet.name(0, 1, Some(2), false);
-    let input = Input { relays: Some([holder(1)].into()), ..fleet.input(0..1, 0..PARTITIONS + 1) };
+    let input = Input { relays: Some(Relays::Tree(vec![holder(1)]).into()), ..fleet.input(0..1, 0..PARTITIONS + 1) };
     assert!(fleet.available(&mut pin!(values_of(input))).await.unwrap().is_empty());
     assert_eq!(fleet.reasons(), [(0, MissReason::HolderLostIt)]);
 }

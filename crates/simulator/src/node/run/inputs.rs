@@ -10,6 +10,7 @@ use super::steps::Step;
 use super::{Doing, Run, RunId};
 use crate::model::store::Gets;
 use crate::node::TICK;
+use crate::node::peers::LASTING_PEERS;
 use crate::node::reader::{Haul, Reader, Turn};
 use crate::world::{QueryIndex, World};
 
@@ -21,7 +22,6 @@ const HOLDER_REQUESTS: u64 = 3;
 /// The more, the smaller the replies are.
 const STORE_REQUESTS: RangeInclusive<u64> = 4..=64;
 const REQUEST_BYTES: u64 = 2 << 20;
-const KEPT_CONNECTIONS: u64 = 64;
 
 impl World {
     /// Takes one step of the read at this position.
@@ -38,8 +38,8 @@ impl World {
             let id = self.queries[query].id.clone();
             self.feed(worker, |machine, now| machine.handle_missing(now, &id, haul.silences.clone()));
         }
-        let input_arrives = self.carry_haul(worker, query, reader.pieces, store_window, &haul);
-        run.metrics.fetched_bytes += haul.peer_bytes + haul.store_bytes;
+        let input_arrives = self.carry_haul(worker, query, store_window, &haul);
+        run.metrics.fetched_bytes += haul.peer_bytes + haul.relayed_bytes + haul.store_bytes;
         run.metrics.cross_zone_bytes += haul.cross_zone_bytes;
         match haul.pieces {
             0 if haul.has_half || haul.has_later_pieces => Step::Compute { cpu: Duration::ZERO, input_arrives },
@@ -63,14 +63,10 @@ impl World {
     }
 
     /// Returns when all of it has arrived.
-    fn carry_haul(&mut self, worker: usize, query: QueryIndex, pieces: u32, store_window: u64, haul: &Haul) -> Time {
-        self.measures.shuffled_bytes += haul.peer_bytes;
-        self.measures.cross_zone_bytes += haul.cross_zone_bytes;
-        // One request takes all that a holder has for the reader.
-        let holders = haul.peer_pieces * u64::from(pieces).min(self.measures.workers()) / u64::from(pieces);
-        let requests = holders.max(haul.peer_bytes.div_ceil(REQUEST_BYTES));
+    fn carry_haul(&mut self, worker: usize, query: QueryIndex, store_window: u64, haul: &Haul) -> Time {
+        let requests = haul.peer_requests.max(haul.peer_bytes.div_ceil(REQUEST_BYTES));
         // A request to any but a few peers opens a connection first, which takes a round trip of its own.
-        let handshakes = requests - requests * KEPT_CONNECTIONS / self.measures.workers().max(KEPT_CONNECTIONS);
+        let handshakes = requests - requests * LASTING_PEERS / self.measures.workers().max(LASTING_PEERS);
         let rounds = (requests + handshakes).div_ceil(HOLDER_REQUESTS);
         let asked = self.now + self.settings.network_delay * 2 * rounds as u32;
         let received = self.workers[worker].host.receiving.pass(self.now, haul.peer_bytes + haul.store_bytes);

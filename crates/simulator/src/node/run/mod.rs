@@ -124,9 +124,10 @@ impl World {
         let luck = mix(mix(query.0 as u64, id.task.stage.0.into()), id.task.index.into());
         let cpu_us = work.cpu_us as f64 * factor_of(luck, work.spread) / (work.spread * work.spread / 2.0).exp();
         let (work, cpu_us) = (work.of_piece(&launch), cpu_us * planner::share_of_piece(&launch));
-        let readers = (launch.inputs.iter().zip(&launch.task.reads))
-            .map(|(&input, read)| {
-                Reader::new(input, read.clone(), planner::partitions(shape.stages[input.0.index()].sink), luck)
+        let readers = (launch.inputs.iter().zip(&launch.task.reads).enumerate())
+            .map(|(port, (&input, read))| {
+                let relays = launch.relays.get(port).cloned().flatten();
+                Reader::new(input, read.clone(), relays, planner::partitions(shape.stages[input.0.index()].sink), luck)
             })
             .collect();
         let launched = self.queries[query].launches.remove(&id).unwrap_or(self.now);
