@@ -57,7 +57,7 @@ def write_tables(tables: Path) -> None:
         FROM range(20000) t(n)"""
     duckdb.sql(waits).write_parquet(file("waits"))
     Path(file("broken")).write_text("PAR1 and no more")
-    Path(file("sheets", "a.csv")).write_text("a\n1\n")
+    Path(file("sheets", "a.orc")).write_text("a\n1\n")
 
 
 def write(path: Path, columns: dict, spark: dict | None = None, **options) -> Path:
@@ -401,7 +401,7 @@ def test_what_is_read(client, sql, expected):
         ("SELECT months FROM waits", "NOT_SUPPORTED", "have months"),
         ("SELECT list FROM waits", "NOT_SUPPORTED", "have months"),
         ("SELECT * FROM twins", "NOT_SUPPORTED", "two columns named a"),
-        ("SELECT * FROM sheets", "NOT_SUPPORTED", "a.csv"),
+        ("SELECT * FROM sheets", "NOT_SUPPORTED", "a.orc"),
         ("SELECT * FROM broken", "CORRUPT_FILE", "a.parquet"),
         ("SELECT * FROM copied", "NOT_SUPPORTED", "a.parquet.bak"),
         ("SELECT * FROM mixed", "NOT_SUPPORTED", "b.csv"),

@@ -72,7 +72,9 @@ pub const REUSE: Part = mebibytes(128);
 pub const FOOTERS: Part = mebibytes(256);
 pub const FOLDER_SNAPSHOTS: Part = mebibytes(256);
 /// The footers of folders that belong to no snapshot yet.
-pub const LOADING_FOLDERS: Part = mebibytes(256);
+pub const LOADING_FOLDERS: Part = mebibytes(192);
+/// What the starts of folders' CSV and JSON files have shown.
+pub const TEXT_SAMPLES: Part = mebibytes(64);
 pub const ICEBERG_SNAPSHOTS: Part = mebibytes(128);
 pub const MANIFESTS: Part = mebibytes(256);
 /// Runs of small manifests, each merged into one.
@@ -117,7 +119,7 @@ mod tests {
 
     #[test]
     fn the_limits_and_the_caches_fit_any_total() {
-        let of_tables = [FOOTERS, FOLDER_SNAPSHOTS, LOADING_FOLDERS, ICEBERG_SNAPSHOTS];
+        let of_tables = [FOOTERS, FOLDER_SNAPSHOTS, LOADING_FOLDERS, TEXT_SAMPLES, ICEBERG_SNAPSHOTS];
         let of_manifests = [MANIFESTS, MERGED_MANIFESTS, MANIFESTS_OF_COMMITS];
         let others = [PLANNING, LIVE_QUERIES, LOGS, REUSE, ARCHIVE_FOOTERS, ARCHIVE_BLOCKS, ARCHIVE_RESULTS];
         for total in [GIB / 8, GIB, 7_900_000_000, 1024 * GIB] {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use holdfast_protocol::codec;
 use holdfast_tables::error::{Result, internal};
-use holdfast_tables::file::DataFile;
+use holdfast_tables::file::{DataFile, Format};
 
 use crate::files::ManifestRef;
 use crate::split::{Extent, Split, Splits};
@@ -21,11 +21,8 @@ const EXTENT_BYTES: u64 = 128 << 20;
 pub fn pack(files: &[Arc<DataFile>], row_bytes: f64) -> Result<ManifestRef> {
     let whole = |file: &Arc<DataFile>| {
         let size = file.pinned.size.max(1);
-        let extent = |start: u64| {
-            let end = size.min(start + EXTENT_BYTES);
-            Extent { bytes: start..end, rows: ((end - start) as f64 / row_bytes).ceil() as u64 }
-        };
-        Split { file: file.clone(), extents: (0..size).step_by(EXTENT_BYTES as usize).map(extent).collect() }
+        let is_whole = matches!(&file.format, Format::Text(format) if !format.is_splittable());
+        Split { file: file.clone(), extents: Extent::cut(size, if is_whole { size } else { EXTENT_BYTES }, row_bytes) }
     };
     let splits = Splits(files.iter().map(whole).collect());
     Ok(ManifestRef {

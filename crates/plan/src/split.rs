@@ -15,6 +15,7 @@ use holdfast_tables::file::{
 };
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{MetadataColumn, TableColumn};
+use indexmap::IndexSet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -129,14 +130,15 @@ pub fn keep_by_constants(files: &[Arc<DataFile>], columns: &[TableColumn], prune
     partitions.iter().zip(keep).flat_map(|(files, keep)| std::iter::repeat_n(keep, files.len())).collect()
 }
 
-/// The form in which splits travel. It names each delete file once, however many of their files it applies to.
+/// The form in which splits travel. It names each format and delete file once, however many of their files it applies to.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Splits(pub Vec<Split>);
 
 #[derive(Serialize, Deserialize)]
 struct EncodedSplit<'a> {
     pinned: Cow<'a, PinnedFile>,
-    format: Format,
+    /// A position in the list of formats.
+    format: usize,
     listed_path: Option<Cow<'a, str>>,
     entry: Option<ManifestEntry>,
     constants: Cow<'a, [Constant]>,
@@ -201,7 +203,7 @@ impl Serialize for Splits {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         // Of each list, the longest end that any of these files needs.
         let (mut numbers, mut longest) = (HashMap::new(), Vec::<&Deletes>::new());
-        let mut splits = Vec::new();
+        let (mut splits, mut formats) = (Vec::new(), IndexSet::new());
         for Split { file, extents } in &self.0 {
             let mut deletes = Vec::new();
             for own in &file.deletes {
@@ -214,7 +216,7 @@ impl Serialize for Splits {
             }
             splits.push(EncodedSplit {
                 pinned: Cow::Borrowed(&file.pinned),
-                format: file.format,
+                format: formats.insert_full(&file.format).0,
                 listed_path: file.listed_path.as_deref().map(Cow::from),
                 entry: file.entry,
                 constants: Cow::from(&file.constants),
@@ -223,13 +225,14 @@ impl Serialize for Splits {
             });
         }
         let list = |deletes: &Deletes| DeleteList { kind: deletes.list.kind.clone(), files: deletes.files().to_vec() };
-        (Vec::from_iter(longest.into_iter().map(list)), splits).serialize(serializer)
+        (Vec::from_iter(longest.into_iter().map(list)), Vec::from_iter(formats), splits).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Splits {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (lists, splits): (Vec<Arc<DeleteList>>, Vec<EncodedSplit>) = Deserialize::deserialize(deserializer)?;
+        let (lists, formats, splits): (Vec<Arc<DeleteList>>, Vec<Format>, Vec<EncodedSplit>) =
+            Deserialize::deserialize(deserializer)?;
         let deletes = |(number, files, path): (usize, usize, Arc<str>)| {
             let list = Arc::clone(lists.get(number)?);
             Some(Deletes { first: list.files.len().checked_sub(files)?, list, path })
@@ -238,13 +241,16 @@ impl<'de> Deserialize<'de> for Splits {
             let (pinned, constants) = (encoded.pinned.into_owned(), encoded.constants.into_owned());
             let deletes = encoded.deletes.into_iter().map(deletes).collect::<Option<_>>()?;
             let (listed_path, entry) = (encoded.listed_path.map(Cow::into_owned), encoded.entry);
+            let format = formats.get(encoded.format)?.clone();
             Some(Split {
-                file: Arc::new(DataFile { pinned, format: encoded.format, listed_path, entry, constants, deletes }),
+                file: Arc::new(DataFile { pinned, format, listed_path, entry, constants, deletes }),
                 extents: encoded.extents.into_owned(),
             })
         };
         let splits = splits.into_iter().map(split).collect::<Option<_>>();
-        splits.map(Self).ok_or_else(|| serde::de::Error::custom("a split names delete files that are not listed"))
+        splits
+            .map(Self)
+            .ok_or_else(|| serde::de::Error::custom("a split names a format or delete files that are not listed"))
     }
 }
 

@@ -21,6 +21,7 @@ mod read_ahead;
 mod skipping;
 mod split_reader;
 mod summary_rows;
+mod text;
 mod vector;
 
 use std::collections::HashMap;

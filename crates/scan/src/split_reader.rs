@@ -1,6 +1,7 @@
 //! The one place where a scan chooses how to read a split.
 
 use std::fmt::Debug;
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -13,6 +14,7 @@ use holdfast_tables::file::Format;
 
 use crate::prefetch::Parquet;
 use crate::summary_rows::SummaryRows;
+use crate::text::Text;
 use crate::{ExtentFacts, ScanEvent, ScanExec};
 
 /// Turns splits of one format, or of one source of handles, into rows.
@@ -52,7 +54,9 @@ impl ScanExec {
         &self,
         read: impl Fn(&dyn SplitReader, Self) -> BoxStream<'static, Result<T>>,
     ) -> BoxStream<'static, Result<T>> {
-        let runs = self.splits.chunk_by(|a, b| a.file.format == b.file.format && source_of(a) == source_of(b));
+        let runs = self.splits.chunk_by(|a, b| {
+            discriminant(&a.file.format) == discriminant(&b.file.format) && source_of(a) == source_of(b)
+        });
         let streams = runs.map(|run| match self.reader_of(&run[0]) {
             Ok(reader) => read(reader, Self { splits: run.into(), ..self.clone() }),
             Err(error) => stream::iter([Err(error)]).boxed(),
@@ -64,6 +68,7 @@ impl ScanExec {
         match split.file.format {
             Format::Parquet => Ok(&Parquet),
             Format::SummaryRow => Ok(&SummaryRows),
+            Format::Text(_) => Ok(&Text),
             Format::Handle => match source_of(split).and_then(|source| self.reader.sources.get(source)) {
                 Some(reader) => Ok(reader.as_ref()),
                 None => internal_err!("this worker has no reader for the table {}", self.table()),

@@ -11,6 +11,7 @@ use crate::file::{DataFile, Extent, Format, PinnedFile};
 use crate::footer::Footers;
 use crate::prune::Bounds;
 use crate::schema::TableColumn;
+use crate::text::TextFile;
 
 /// The schema, the extents and the statistics of one version of one file. The methods with a default only refine those.
 pub trait FileDescription: Any + Debug + Send + Sync {
@@ -78,8 +79,9 @@ pub struct ColumnSample {
 
 /// Reads the description of a file whose table says which format it has.
 pub async fn describe(file: &DataFile, footers: &Footers) -> Result<Arc<dyn FileDescription>> {
-    match file.format {
+    match &file.format {
         Format::Parquet => Ok(footers.get(&file.pinned).await?),
+        Format::Text(format) => Ok(Arc::new(TextFile::new(file.pinned.clone(), format.clone(), None))),
         Format::SummaryRow | Format::Handle => Err(internal("only a file can be described")),
     }
 }

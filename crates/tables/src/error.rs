@@ -28,7 +28,7 @@ pub fn unsupported(message: impl Into<String>) -> QueryError {
 }
 
 pub fn other_format(file: impl Display, format: &str) -> QueryError {
-    unsupported(format!("{file} is not a Parquet file but {format}, and no other format is supported"))
+    unsupported(format!("{file} is not a Parquet file but {format}, which this table cannot have"))
 }
 
 /// For a column that has a value which cannot be given as it is.

@@ -9,9 +9,10 @@ use holdfast_store::Address;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
-use crate::error::Result;
+use crate::error::{Result, internal};
 use crate::schema::TableColumn;
 use crate::storage::parse_address;
+use crate::text::TextFormat;
 
 static STORE: OnceLock<Address> = OnceLock::new();
 
@@ -63,6 +64,14 @@ pub struct PinnedFile {
 }
 
 impl PinnedFile {
+    /// The ETag and the time of writing of a file that was pinned by a listing.
+    pub fn listed_version(&self) -> Result<(&str, i64)> {
+        match &self.version {
+            Version::ETag(e_tag, written_ms) => Ok((e_tag, *written_ms)),
+            Version::Commit(..) | Version::Source(_) => Err(internal(format!("{self} has no ETag to read it by"))),
+        }
+    }
+
     /// One of the engine's own files, which has this key in the store.
     pub fn in_store(store: &Address, key: &Path, size: u64, version: Version) -> Self {
         Self { url: below(store, key).to_string(), size, version, grant: Some(format!("/{key}").into()) }
@@ -97,7 +106,7 @@ pub struct Constant {
 }
 
 /// How a data file stores its rows. A scan chooses its reader by this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Format {
     Parquet,
     /// One row that stands for data files, and is not stored anywhere. Its values are the constants.
@@ -105,6 +114,8 @@ pub enum Format {
     /// No file, but rows that some other source gives, such as a database. The URL is that source's name, a colon, and
     /// text that only its reader understands.
     Handle,
+    /// CSV, JSON or Hive's delimited text.
+    Text(Arc<TextFormat>),
 }
 
 /// Identifies a data file within one Iceberg snapshot, in far fewer bytes than its path.
@@ -142,6 +153,17 @@ pub struct ManifestEntry {
 pub struct Extent {
     pub bytes: Range<u64>,
     pub rows: u64,
+}
+
+impl Extent {
+    /// Cuts a file of `size` bytes every `step`, for want of better places. `row_bytes` is a guess at the size of a row.
+    pub fn cut(size: u64, step: u64, row_bytes: f64) -> Vec<Self> {
+        let extent = |start: u64| {
+            let end = size.min(start + step);
+            Self { bytes: start..end, rows: ((end - start) as f64 / row_bytes).ceil() as u64 }
+        };
+        (0..size).step_by(step as usize).map(extent).collect()
+    }
 }
 
 #[derive(Debug, PartialEq)]

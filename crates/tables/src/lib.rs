@@ -31,6 +31,7 @@ pub mod shared_looks;
 pub mod storage;
 mod stored_schema;
 pub mod subfields;
+pub mod text;
 pub mod thrift;
 pub mod throttle;
 pub mod vended;

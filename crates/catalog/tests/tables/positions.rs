@@ -62,7 +62,10 @@ async fn deleted_rows_keep_their_positions() {
     let list = Arc::new(DeleteList { kind: DeleteKind::Positions, files });
     let with_deletes = |Split { file, extents }| {
         let deletes = vec![Deletes { list: list.clone(), first: 0, path: "data".into() }];
-        Split { file: Arc::new(DataFile { deletes, ..DataFile::new(file.pinned.clone(), file.format) }), extents }
+        Split {
+            file: Arc::new(DataFile { deletes, ..DataFile::new(file.pinned.clone(), file.format.clone()) }),
+            extents,
+        }
     };
     for (filter, rows) in [("id BETWEEN 250000 AND 250005", 8), ("true", 400_000)] {
         let plan = tables.plan(&counts(filter)).await.unwrap();

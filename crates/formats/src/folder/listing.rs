@@ -3,65 +3,19 @@
 use std::collections::{HashMap, HashSet};
 
 use holdfast_store::Address;
-use holdfast_tables::error::{Result, other_format, unsupported};
-use holdfast_tables::file::{PinnedFile, Version};
+use holdfast_tables::error::{Result, unsupported};
+use holdfast_tables::file::PinnedFile;
 use itertools::Itertools;
 use object_store::ObjectMeta;
 
 use super::databricks::job_of_mark;
+use super::names::{Candidate, Strays, choose};
 use super::staging::Staged;
 use super::streaming_sink::LOG_FOLDER;
 
 /// Formats that keep replaced rows in Parquet files beside the live ones, so that reading every file would be wrong.
 const FOREIGN_FORMATS: [(&str, &str); 3] =
     [("_delta_log", "Delta Lake"), (".hoodie", "Apache Hudi"), (".hoodie_partition_metadata", "Apache Hudi")];
-
-/// Data that would be missing from the answer if it were passed over.
-const FOREIGN_EXTENSIONS: &[&str] = &["arrow", "avro", "csv", "feather", "jsonl", "ndjson", "orc", "tsv"];
-
-/// Beside Parquet files these are notes. In a partition without any, or compressed, they may well be data.
-const DOUBTFUL_EXTENSIONS: &[&str] = &["json", "log", "txt", "xml"];
-
-/// What people and tools leave beside the data: notes, checksums, and files that are still being written.
-const IGNORED_EXTENSIONS: &[&str] = &[
-    "html",
-    "json",
-    "log",
-    "md",
-    "pdf",
-    "py",
-    "rst",
-    "sql",
-    "toml",
-    "txt",
-    "xml",
-    "yaml",
-    "yml", //
-    "crc",
-    "md5",
-    "sha1",
-    "sha256", //
-    "_copying_",
-    "crdownload",
-    "inprogress",
-    "part",
-    "partial",
-    "temp",
-    "tmp",
-];
-
-const PARQUET_EXTENSIONS: &[&str] = &["parq", "parquet", "pq"];
-
-/// Some writers put the compression within a file at the end of its name.
-const CODEC_EXTENSIONS: &[&str] = &["br", "brotli", "gz", "gzip", "lz4", "snappy", "sz", "zst", "zstd"];
-
-/// What becomes of a file whose name ends like a note's or an unfinished file's.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Strays {
-    PassedOver,
-    /// As Hive, Spark and Trino do in a table of a metastore. Only an unfinished copy by Hadoop is passed over.
-    Read,
-}
 
 pub struct Listing {
     /// In order of their names.
@@ -70,12 +24,13 @@ pub struct Listing {
     pub marks: Vec<Address>,
     /// What writers have in their staging folders.
     pub staged: Vec<Staged>,
+    /// Otherwise the files are taken for Parquet.
+    pub is_text: bool,
 }
 
-/// A file is data unless it is known not to be. If it then is not Parquet, reading its footer fails and names it.
+/// A file is data unless it is known not to be. If it then has another format, reading it fails and names it.
 pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) -> Result<Listing> {
-    let (mut files, mut marks, mut other_file) = (Vec::new(), Vec::new(), None);
-    let (mut doubtful, mut staged, mut successes) = (Vec::new(), Vec::new(), HashMap::new());
+    let (mut candidates, mut marks, mut staged, mut successes) = (Vec::new(), Vec::new(), Vec::new(), HashMap::new());
     let markers = markers(&objects);
     let partition_levels =
         partition_levels(objects.iter().filter(|it| it.size > 0).map(|it| path_within(location, it)));
@@ -99,49 +54,15 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>, strays: Strays) ->
         if relative.is_empty() || name.starts_with(['.', '_']) {
             continue;
         }
-        let url = location.at(object.location.clone()).to_string();
-        let name = name.to_lowercase();
-        let (stem, extension) = name.rsplit_once('.').unwrap_or((&name, ""));
-        // Rust's writers add `#1` to a name until the file is whole, and others may number their files so.
-        let follows_parquet = stem.ends_with(".parquet") || extension.starts_with("parquet#");
-        let compressed =
-            stem.rsplit_once('.').map(|(_, within)| within).filter(|_| CODEC_EXTENSIONS.contains(&extension));
-        let is_foreign = |within| FOREIGN_EXTENSIONS.contains(&within) || DOUBTFUL_EXTENSIONS.contains(&within);
-        if object.size == 0 && (object.e_tag.is_none() || markers.contains(object.location.as_ref())) {
-            // A folder.
-        } else if FOREIGN_EXTENSIONS.contains(&extension) || compressed.is_some_and(is_foreign) {
-            return Err(other_format(url, &compressed.unwrap_or(extension).to_uppercase()));
-        } else if IGNORED_EXTENSIONS.contains(&extension) && (strays == Strays::PassedOver || extension == "_copying_")
-        {
-            if DOUBTFUL_EXTENSIONS.contains(&extension) && object.size > 0 && is_partition(folders) {
-                doubtful.push(url.clone());
-            }
-            other_file = Some(url);
-        } else if follows_parquet
-            && !IGNORED_EXTENSIONS.contains(&extension)
-            && ![PARQUET_EXTENSIONS, CODEC_EXTENSIONS].iter().any(|known| known.contains(&extension))
-        {
-            let remedy = "end its name with .parquet to have it read, or start it with _ to have it passed over";
-            return Err(unsupported(format!("{url} may be data or a copy of some; {remedy}")));
-        } else if object.size > 0 || follows_parquet || PARQUET_EXTENSIONS.contains(&extension) {
-            // Any other empty object is how a tool marks a folder in S3.
-            files.push(pin(url, object)?);
+        // Otherwise it stands for a folder.
+        if object.size > 0 || (object.e_tag.is_some() && !markers.contains(object.location.as_ref())) {
+            let (url, name) = (location.at(object.location.clone()).to_string(), name.to_lowercase());
+            candidates.push(Candidate { url, name, is_in_partition: is_partition(folders), object });
         }
     }
-    if let (true, Some(other)) = (files.is_empty(), other_file) {
-        return Err(unsupported(format!("{location} holds no Parquet files, only others such as {other}")));
-    }
-    files.sort_by(|a, b| a.url.cmp(&b.url));
-    let is_alone = |other: &&String| within(&files, folder_of(other)).is_empty();
-    if let Some(other) = doubtful.iter().filter(is_alone).min() {
-        return Err(unsupported(format!(
-            "the partition {} holds no Parquet files, only others such as {other}, and no other format is supported; \
-             start their names with _ to have them passed over",
-            folder_of(other)
-        )));
-    }
+    let (files, is_text) = choose(location, candidates, strays)?;
     staged.iter_mut().for_each(|it| it.note_success(&successes));
-    Ok(Listing { files, marks, staged })
+    Ok(Listing { files, marks, staged, is_text })
 }
 
 /// Whether a folder, given by its path within the table, is named like `day=1` or `2024/01/02`. Exports such as AWS's bills
@@ -153,7 +74,7 @@ fn is_partition(folders: &str) -> bool {
 }
 
 /// With its last slash.
-fn folder_of(url: &str) -> &str {
+pub fn folder_of(url: &str) -> &str {
     url.trim_end_matches(|it| it != '/')
 }
 
@@ -241,17 +162,6 @@ fn is_acid_folder(name: &str) -> bool {
 /// Writers keep their bookkeeping and their unfinished work under such names. `_year=2024` may be a partition.
 pub fn is_hidden(segment: &str) -> bool {
     segment.starts_with('.') || (segment.starts_with('_') && !segment.contains('='))
-}
-
-fn pin(url: String, object: ObjectMeta) -> Result<PinnedFile> {
-    let e_tag =
-        object.e_tag.ok_or_else(|| unsupported(format!("{url} is a link to nothing, or has no ETag to pin it by")))?;
-    Ok(PinnedFile {
-        url,
-        size: object.size,
-        version: Version::ETag(e_tag, object.last_modified.timestamp_millis()),
-        grant: None,
-    })
 }
 
 #[test]

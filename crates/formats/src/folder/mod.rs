@@ -1,9 +1,10 @@
-//! Tables that are a folder of Parquet files. A snapshot is one listing, with each file pinned by its ETag.
+//! Tables that are a folder of Parquet, CSV or JSON files. A snapshot is one listing, with each file pinned by its ETag.
 
 mod databricks;
 mod hive;
 mod large;
 mod listing;
+mod names;
 mod pack;
 mod snapshot;
 mod spark;
@@ -12,6 +13,7 @@ mod staging;
 mod streaming_sink;
 #[cfg(test)]
 mod tests;
+mod text;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -34,13 +36,14 @@ use tokio::sync::{Mutex, Semaphore};
 
 use self::large::{LargeFolder, Layout};
 pub use self::listing::Listing;
-pub use self::listing::Strays;
 pub use self::listing::is_hidden;
+pub use self::names::Strays;
 use self::pack::Pack;
 pub use self::snapshot::FolderSnapshot;
 pub use self::staging::check as check_staged;
 use self::streaming_sink::LOG_FOLDER;
 pub use self::streaming_sink::SinkLog;
+use self::text::Sampler;
 use crate::off_thread::off_thread;
 
 /// Over all tables. Each takes a connection.
@@ -62,6 +65,7 @@ type KnownFooters = HashMap<PinnedFile, Arc<dyn FileDescription>>;
 pub struct Folders {
     storage: Storage,
     reader: FooterReader,
+    sampler: Sampler,
     reads: Arc<Semaphore>,
     decoders: Arc<Semaphore>,
     packs: Option<Arc<dyn ObjectStore>>,
@@ -101,6 +105,7 @@ impl Folders {
         };
         Self {
             reader: FooterReader::new(storage.clone()),
+            sampler: Sampler::new(storage.clone()),
             storage,
             reads: Arc::new(Semaphore::new(CONCURRENT_FOOTERS)),
             decoders: Arc::new(Semaphore::new(CONCURRENT_DECODERS)),
@@ -120,7 +125,7 @@ impl Folders {
 
     /// `children` is a fresh listing of what is directly in the folder.
     pub async fn pin(&self, location: &Address, children: ListResult) -> Result<Arc<dyn Snapshot>> {
-        let Listing { files, staged, .. } =
+        let Listing { files, staged, is_text, .. } =
             data_files(&self.storage, location, children, true, Strays::PassedOver).await?;
         let may_have_lost_files = |folder: &str| {
             let is_lost = |earlier: &PinnedFile| {
@@ -131,9 +136,33 @@ impl Folders {
         };
         staging::check(&staged, &files, may_have_lost_files)?;
         Ok(match files.len() {
+            _ if is_text => self.pin_text(location, files).await?,
             ..=MOST_FOOTERS => self.pin_with_footers(location, files).await?,
             _ => Arc::new(self.pin_with_sample(location, files).await?),
         })
+    }
+
+    /// The table's latest snapshot, if it has these very files.
+    fn unchanged(&self, location: &Address, files: &[PinnedFile]) -> Option<Arc<FolderSnapshot>> {
+        self.latest.get(location).filter(|snapshot| snapshot.descriptions().map(|it| it.file()).eq(files))
+    }
+
+    async fn keep_snapshot(
+        &self,
+        location: &Address,
+        files: Vec<Arc<dyn FileDescription>>,
+    ) -> Result<Arc<FolderSnapshot>> {
+        let prefix = format!("{location}/");
+        let snapshot = Arc::new(off_thread(move || FolderSnapshot::new(&prefix, files)).await?);
+        self.latest.insert(location.clone(), snapshot.clone());
+        Ok(snapshot)
+    }
+
+    async fn pin_text(&self, location: &Address, files: Vec<PinnedFile>) -> Result<Arc<FolderSnapshot>> {
+        match self.unchanged(location, &files) {
+            Some(latest) => Ok(latest),
+            None => self.keep_snapshot(location, self.sampler.describe(files).await?).await,
+        }
     }
 
     async fn pin_with_sample(&self, location: &Address, files: Vec<PinnedFile>) -> Result<LargeFolder> {
@@ -172,16 +201,15 @@ impl Folders {
     }
 
     async fn pin_with_footers(&self, location: &Address, files: Vec<PinnedFile>) -> Result<Arc<FolderSnapshot>> {
-        let has_these_files = |snapshot: &Arc<FolderSnapshot>| snapshot.descriptions().map(|it| it.file()).eq(&files);
-        if let Some(latest) = self.latest.get(location).filter(has_these_files) {
+        if let Some(latest) = self.unchanged(location, &files) {
             return Ok(latest);
         }
         let (lock, _) = self.loading.get_with_by_ref(location, Default::default);
         let mut left = lock.lock().await;
-        let latest = self.latest.get(location);
-        if let Some(latest) = latest.clone().filter(has_these_files) {
+        if let Some(latest) = self.unchanged(location, &files) {
             return Ok(latest);
         }
+        let latest = self.latest.get(location);
         // A plan that is stopped, perhaps for the size of these very footers, leaves none behind.
         let mut loading = std::mem::take(&mut *left);
         loading
@@ -193,11 +221,7 @@ impl Folders {
         self.loading.run_pending_tasks();
         *left = loading;
         let known = known?;
-        let footers = files.iter().map(|file| Arc::clone(&known[file])).collect();
-        let prefix = format!("{location}/");
-        let snapshot = Arc::new(off_thread(move || FolderSnapshot::new(&prefix, footers)).await?);
-        self.latest.insert(location.clone(), snapshot.clone());
-        Ok(snapshot)
+        self.keep_snapshot(location, files.iter().map(|file| Arc::clone(&known[file])).collect()).await
     }
 
     /// Makes every file's footer known: from the table's pack if many are not, and otherwise from the files.
@@ -266,7 +290,7 @@ pub async fn data_files(
     if location.volume == Volume::Disk && !is_flat && objects.is_empty() {
         return Err(QueryError::new(ErrorCode::SnapshotGone, format!("{location} went away while it was listed")));
     }
-    let Listing { mut files, marks, staged } = listing::sort_out(location, objects, strays)?;
+    let Listing { mut files, marks, staged, is_text } = listing::sort_out(location, objects, strays)?;
     if let Some(log) = log {
         files = log.committed(location, files)?;
     }
@@ -274,7 +298,7 @@ pub async fn data_files(
         files.retain(|file| !is_in_subfolder(file, location));
     }
     listing::check_underscored_partitions(location, &files)?;
-    Ok(Listing { files: databricks::committed(storage, &marks, files).await?, marks, staged })
+    Ok(Listing { files: databricks::committed(storage, &marks, files).await?, marks, staged, is_text })
 }
 
 /// Only the metadata beside such a folder says which of its files count.

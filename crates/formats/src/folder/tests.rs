@@ -79,7 +79,7 @@ fn any_format_gets_partitions_estimates_and_pruning_from_its_description() {
     let [split] = &folder.splits(&[0, 1], &Pruner::new(&schema, &filters)).splits[..] else {
         panic!("one file passes")
     };
-    assert_eq!((split.file.path(), split.file.format), ("s3://lake/t/kind=a/0", Format::Handle));
+    assert_eq!((split.file.path(), split.file.format.clone()), ("s3://lake/t/kind=a/0", Format::Handle));
     assert_eq!(Vec::from_iter(split.extents.iter().map(|it| it.bytes.clone())), [20..30, 30..40]);
 }
 

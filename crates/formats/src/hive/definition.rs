@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::TimeUnit;
 use holdfast_tables::error::{Result, unsupported};
+use holdfast_tables::text::HiveLines;
 use object_store::ListResult;
 use serde_json::Value;
 
@@ -12,11 +13,6 @@ use super::Partitions;
 use crate::Definition;
 use crate::iceberg::IcebergTable;
 
-const PARQUET_SERDES: [&str; 2] =
-    ["org.apache.hadoop.hive.ql.io.parquet.serde.ParquetHiveSerDe", "parquet.hive.serde.ParquetHiveSerDe"];
-/// Hudi and symlink tables have the same serde, but choose among their files by input formats of their own.
-const PARQUET_INPUT_FORMATS: [&str; 2] =
-    ["org.apache.hadoop.hive.ql.io.parquet.MapredParquetInputFormat", "parquet.hive.DeprecatedParquetInputFormat"];
 /// Options by which Spark reads only some of a folder's files.
 const FILE_FILTERS: [&str; 3] = ["pathGlobFilter", "modifiedAfter", "modifiedBefore"];
 
@@ -90,7 +86,7 @@ impl Description {
         }
         match self.refusal() {
             Some(what) => Err(unsupported(format!("{} is {what}, which is not supported", self.name))),
-            None => self.folder.check(&self.name),
+            None => self.folder.check(&self.name, &self.parameters).map(drop),
         }
     }
 
@@ -194,12 +190,9 @@ impl Folder {
         Self { counted_files: parameters.get("numFiles").and_then(|count| count.parse().ok()), ..self }
     }
 
-    /// Each partition has a format of its own.
-    pub fn check(&self, name: &str) -> Result<()> {
-        if !PARQUET_SERDES.contains(&&*self.serde) || !PARQUET_INPUT_FORMATS.contains(&&*self.input_format) {
-            let format = self.input_format.rsplit('.').next().unwrap_or_default();
-            return Err(unsupported(format!("{name} is stored as '{format}', and only Parquet is supported")));
-        }
+    /// Each partition has a format of its own. This gives how it spells its lines, if it is text.
+    pub fn check(&self, name: &str, of_table: &HashMap<String, String>) -> Result<Option<HiveLines>> {
+        let lines = self.lines(name, of_table)?;
         if self.serde_parameters.get("parquet.column.index.access").is_some_and(|it| it.eq_ignore_ascii_case("true")) {
             return Err(unsupported(format!("the columns of {name} are found by position, which is not supported")));
         }
@@ -211,6 +204,6 @@ impl Folder {
         if !self.location.contains(":/") {
             return Err(unsupported(format!("the location of {name} is no URL: '{}'", self.location)));
         }
-        Ok(())
+        Ok(lines)
     }
 }

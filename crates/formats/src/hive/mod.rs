@@ -1,8 +1,9 @@
-//! Hive's tables: a metastore has their columns and partitions, and each partition is a folder of Parquet files.
+//! Hive's tables: a metastore has their columns and partitions, and each partition is a folder of Parquet or text files.
 
 mod definition;
 mod moves;
 mod parents;
+mod serde;
 mod snapshot;
 mod types;
 

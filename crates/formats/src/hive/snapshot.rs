@@ -18,15 +18,17 @@ use holdfast_store::{Address, Volume};
 use holdfast_tables::convert::Conversion;
 use holdfast_tables::description::{FileDescription, describe};
 use holdfast_tables::error::{Result, unsupported};
-use holdfast_tables::file::{Constant, DataFile, Format, PinnedFile};
+use holdfast_tables::file::{Constant, DataFile, PinnedFile};
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
 use holdfast_tables::schema_check::SchemaCheck;
 use holdfast_tables::storage::{Storage, parse_address};
+use holdfast_tables::text::TextColumn;
 use itertools::Itertools;
 use tokio::sync::{Mutex, OnceCell};
 
 use super::parents::Parents;
+use super::serde::{CSV_SERDE, Formats};
 use super::{CONCURRENT_READS, Column, Folder, Hive, HiveTable, Partition, types};
 use crate::folder::{self, FolderSnapshot, Listing, SinkLog};
 use crate::listings::{packed, spread};
@@ -43,7 +45,7 @@ const SAMPLED_PARTITIONS: usize = 3;
 const SAMPLED_FOOTERS: usize = 6;
 const SAMPLED_FOOTERS_OF_LARGE_SCAN: usize = 32;
 
-type Files = Arc<[PinnedFile]>;
+type Files = Arc<[Arc<DataFile>]>;
 
 pub struct HiveSnapshot {
     hive: Hive,
@@ -51,6 +53,7 @@ pub struct HiveSnapshot {
     /// Those of the files, and then those of the partitions.
     columns: Vec<TableColumn>,
     refusals: Vec<Option<String>>,
+    formats: Formats,
     /// A table that is not partitioned has one.
     partitions: Vec<Partition>,
     /// For each partition.
@@ -94,7 +97,13 @@ impl HiveSnapshot {
         let keys = &description.partition_columns;
         // Glue's crawlers can name a column among both.
         let is_key = |column: &&Column| keys.iter().any(|key| key.name.eq_ignore_ascii_case(&column.name));
-        let declared = description.columns.iter().filter(|column| !is_key(column)).chain(keys).cloned().collect_vec();
+        // That serde gives only text, whatever types Athena or Spark have declared.
+        let as_read = |column: &Column| match &*description.folder.serde {
+            CSV_SERDE => Column { name: column.name.clone(), type_name: "string".into() },
+            _ => column.clone(),
+        };
+        let stored = description.columns.iter().map(as_read).collect_vec();
+        let declared = stored.iter().filter(|column| !is_key(column)).chain(keys).cloned().collect_vec();
         let with_defaults = description.columns_with_defaults();
         // Trino gives a partition's timestamps milliseconds, whatever the precision.
         let precision = |column| {
@@ -104,6 +113,12 @@ impl HiveSnapshot {
             .zip(&declared)
             .map(|(key, declared)| column(key, declared, &with_defaults, precision(declared)))
             .unzip();
+        let text_column = |declared: &Column| TextColumn {
+            field: column(0, declared, &[], table.options.timestamp_precision).0.field,
+            lengths: types::lengths(&declared.type_name),
+        };
+        let formats =
+            Formats::new(stored.iter().map(text_column).collect(), table.options.timestamp_precision.is_some());
         let partitions = match keys[..] {
             [] => vec![Partition { name: String::new(), values: Vec::new(), folder: Some(description.folder.clone()) }],
             _ => {
@@ -119,7 +134,8 @@ impl HiveSnapshot {
         let fields = columns.iter().map(|column| column.field.clone()).collect();
         let key = (description.folder.location.clone(), fields, partitions.len());
         let (listed, sink_log, statistics) = (Mutex::default(), OnceCell::new(), statistics::of_table(0, Vec::new()));
-        let snapshot = Self { hive, table, columns, refusals, partitions, constants, listed, sink_log, statistics };
+        let snapshot =
+            Self { hive, table, columns, refusals, formats, partitions, constants, listed, sink_log, statistics };
         let statistics = match snapshot.partitions.len() {
             // A scan will list it anyway.
             0 | 1 => snapshot.estimate().await,
@@ -190,12 +206,7 @@ impl HiveSnapshot {
             check_unmoved(&self.table, &locations).await?;
             listed.extend(found);
         }
-        let files = partitions.iter().flat_map(|position| listed[position].iter().map(move |file| (file, position)));
-        let data = |(file, position): (&PinnedFile, &usize)| DataFile {
-            constants: self.constants[*position].clone(),
-            ..DataFile::new(file.clone(), Format::Parquet)
-        };
-        Ok(files.map(data).map(Arc::new).collect())
+        Ok(partitions.iter().flat_map(|position| listed[position].iter().cloned()).collect())
     }
 
     async fn list_each(&self, wanted: &[(usize, Option<Folder>)]) -> Result<Vec<(usize, Files)>> {
@@ -223,7 +234,7 @@ impl HiveSnapshot {
         let dropped =
             || QueryError::new(ErrorCode::SnapshotGone, format!("{name} was dropped as the query was planned"));
         let folder = folder.ok_or_else(dropped)?;
-        folder.check(&name)?;
+        let lines = folder.check(&name, &self.table.description.parameters)?;
         let location = parse_address(&folder.location)?;
         self.hive.store.iter().try_for_each(|store| refuse_overlap(&location, store))?;
         let (storage, _turn) = (self.hive.footers.storage(), self.hive.reads.acquire().await);
@@ -241,13 +252,18 @@ impl HiveSnapshot {
             return Err(QueryError::new(ErrorCode::SnapshotGone, message));
         }
         let is_recursive = self.table.options.recursive != Some(false);
+        let strays = if lines.is_some() { folder::Strays::ReadAsText } else { folder::Strays::Read };
         let Listing { mut files, staged, .. } =
-            folder::data_files(storage, &location, children, is_recursive, folder::Strays::Read).await?;
+            folder::data_files(storage, &location, children, is_recursive, strays).await?;
         // The first `INSERT` into a table looks like an overwrite.
         folder::check_staged(&staged, &files, |_| false)?;
         if let Some(log) = log {
             files = log.committed(&location, files)?;
         }
+        let data = |file: PinnedFile| {
+            let format = self.formats.of(&file, lines.as_ref())?;
+            Ok(Arc::new(DataFile { constants: self.constants[position].clone(), ..DataFile::new(file, format) }))
+        };
         match files
             .iter()
             .find(|file| self.table.options.recursive.is_none() && folder::is_in_subfolder(file, &location))
@@ -256,7 +272,7 @@ impl HiveSnapshot {
                 "{file} is in a folder within {name}, which some engines read and some pass over; \
                  add recursive-directories=true or false to the catalog's URL"
             ))),
-            None => Ok((position, files.into())),
+            None => Ok((position, files.into_iter().map(data).collect::<Result<_>>()?)),
         }
     }
 

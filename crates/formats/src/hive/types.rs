@@ -53,6 +53,19 @@ fn parse_within(text: &str, depth: usize, unit: TimeUnit) -> Option<DataType> {
     })
 }
 
+/// The `n` of each `varchar(n)` in a type, depth first, and `None` for each other text.
+pub fn lengths(text: &str) -> Vec<Option<u32>> {
+    // A member's name is followed by a colon.
+    let words = text.split_inclusive(['<', '>', '(', ')', ',', ':']).map(|word| word.to_lowercase().replace(' ', ""));
+    let words = Vec::from_iter(words.chain([String::new()]));
+    let length = |pair: &[String]| match pair[0].trim_end_matches(['>', ',']) {
+        "string" | "varchar" => Some(None),
+        "varchar(" => Some(pair[1].trim_end_matches(')').parse().ok()),
+        _ => None,
+    };
+    words.windows(2).filter_map(length).collect()
+}
+
 /// At the commas that are outside all brackets.
 fn split_arguments(text: &str) -> Vec<&str> {
     let mut depth = 0;
@@ -126,6 +139,11 @@ mod tests {
             assert_eq!(parse(text), None, "{text}");
         }
         assert_eq!(parse(&format!("{}int{}", "array<".repeat(9_999), ">".repeat(9_999))), None);
+    }
+
+    #[test]
+    fn each_text_in_a_type_has_its_length() {
+        assert_eq!(lengths("struct<string:int,a:map<STRING, varchar(3)>,b:varchar(12)>"), [None, Some(3), Some(12)]);
     }
 
     #[test]

@@ -16,7 +16,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use holdfast_sharing::{Shares, Ticket};
+use holdfast_store::{Address, Volume};
 use holdfast_tables::error::Result;
+use holdfast_tables::file::PinnedFile;
 use holdfast_tables::footer::{Footer, Footers};
 use holdfast_tables::memory::ReadMemory;
 use parking_lot::Mutex;
@@ -42,6 +44,14 @@ pub struct Fetcher {
     memory: ReadMemory,
     in_flight: Arc<Gate>,
     window: Mutex<Window>,
+}
+
+/// One version of a file in a bucket.
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Parquet(&'a Footer),
+    /// With its ETag.
+    Listed(&'a Address, &'a str),
 }
 
 /// The store, as one fetch sees it.
@@ -80,10 +90,23 @@ impl Requester {
                 request.take(&footers.read(footer, request.range()).await?);
             }
         } else {
-            try_join_all(requests.iter_mut().map(|it| self.fetcher.send(footer, it, self.sponsors.subscribe())))
-                .await?;
+            try_join_all(
+                requests.iter_mut().map(|it| self.fetcher.send(Source::Parquet(footer), it, self.sponsors.subscribe())),
+            )
+            .await?;
         }
         Ok(Request::assemble(requests))
+    }
+
+    /// A range of a file without a footer, in the version that its listing showed.
+    pub async fn read_listed(&self, file: &PinnedFile, range: Range<u64>) -> Result<Bytes> {
+        let (address, (e_tag, _)) = (file.address()?, file.listed_version()?);
+        if address.volume == Volume::Disk {
+            return self.fetcher.footers.storage().read_range(&address, Some(e_tag), range).await;
+        }
+        let (mut requests, source) = (Request::for_ranges(&[range]), Source::Listed(&address, e_tag));
+        try_join_all(requests.iter_mut().map(|it| self.fetcher.send(source, it, self.sponsors.subscribe()))).await?;
+        Ok(Request::assemble(requests).remove(0))
     }
 
     /// The attempt that made it.
@@ -115,7 +138,12 @@ impl Fetcher {
         self.in_flight.pressure()
     }
 
-    async fn send(&self, footer: &Footer, request: &mut Request, sponsors: watch::Receiver<Vec<Ticket>>) -> Result<()> {
+    async fn send(
+        &self,
+        source: Source<'_>,
+        request: &mut Request,
+        sponsors: watch::Receiver<Vec<Ticket>>,
+    ) -> Result<()> {
         let range = request.range();
         let length = range.end - range.start;
         let (room, ticket) = self.wait_for_room(length.max(LEAST_REQUEST_BYTES), sponsors).await;
@@ -131,7 +159,14 @@ impl Fetcher {
             self.note_arrival(arrived + first.map_or(0, |_| LEAST_REQUEST_BYTES.saturating_sub(length)), first);
         };
         let is_busy = || length > CHEAP_REQUEST_BYTES && self.pressure().waiting_bytes > 0;
-        let mut read = pin!(self.footers.stream(footer, range, is_busy, take));
+        let mut read = pin!(async {
+            match source {
+                Source::Parquet(footer) => self.footers.stream(footer, range, is_busy, take).await,
+                Source::Listed(address, e_tag) => {
+                    self.footers.storage().stream_range(address, Some(e_tag), range, is_busy, take).await
+                }
+            }
+        });
         loop {
             let before = left.load(Relaxed);
             match tokio::time::timeout(LONGEST_HOLD, &mut read).await {

@@ -1,0 +1,234 @@
+//! The dialect, the header and the columns of a CSV file.
+//!
+//! The first line must be the header, and each later one a row. A file that looks otherwise, as one with a title or a row of
+//! totals does, is refused: to skip a line on a guess could lose data, and to read it would give a wrong count or sum.
+
+use holdfast_tables::text::{CsvDialect, Syntax};
+use indexmap::IndexMap;
+use itertools::Itertools;
+
+use super::types::{Observed, Scalars, candidates};
+use super::{Found, whole_records};
+use crate::fault::{Fault, LineError};
+use crate::framing::{QUOTE, Window, swap_line_ends};
+use crate::syntax::csv::{Row, check_row, for_each_row};
+
+const SEPARATORS: [u8; 4] = [b',', b';', b'\t', b'|'];
+const MOST_COLUMNS: usize = 10_000;
+const TOTALS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
+/// These stay text, but a row of them is no row of units.
+const MISSING: [&str; 9] = ["na", "n/a", "#n/a", "null", "none", "nan", "\\n", "-", "?"];
+const TITLE_REMEDY: &str = "the header must be the first line, so remove any title above it";
+
+/// `start` is after the byte order mark.
+pub fn look(window: Window<'_>, start: usize, is_tsv: bool) -> Result<Option<Found>, LineError> {
+    let has_bare_returns = window.text.contains(&b'\r') && unquoted(window.text).all(|byte| byte != b'\n');
+    let mut swapped = Vec::new();
+    if has_bare_returns {
+        swapped.extend(window.text);
+        swap_line_ends(&mut swapped);
+    }
+    let window = if has_bare_returns { Window { text: &swapped, ..window } } else { window };
+    // Excel writes this line to say which separator follows.
+    let (start, declared) = match window.text[start..] {
+        [b's', b'e', b'p', b'=', separator @ ..0x80, b'\r' | b'\n', ..] => (start + "sep=;".len(), Some(separator)),
+        _ => (start, None),
+    };
+    let start = start + window.text[start..].iter().take_while(|byte| matches!(byte, b'\r' | b'\n')).count();
+    let body = window.after(start);
+    let outcome = choose_dialect(body, declared, is_tsv, has_bare_returns);
+    let found = outcome.map_err(|fault| Fault { at: start + fault.at, ..fault }.locate(window.text, 0, 0))?;
+    Ok(found.map(|mut found| {
+        if let Syntax::Csv(dialect) = &mut found.syntax {
+            dialect.header_bytes += start as u64;
+        }
+        found
+    }))
+}
+
+fn unquoted(text: &[u8]) -> impl Iterator<Item = u8> {
+    text.split(|byte| *byte == QUOTE).step_by(2).flatten().copied()
+}
+
+/// Tries each separator that the header has, from the most frequent on.
+fn choose_dialect(
+    body: Window<'_>,
+    declared: Option<u8>,
+    is_tsv: bool,
+    has_bare_returns: bool,
+) -> Result<Option<Found>, Fault> {
+    let header = Vec::from_iter(unquoted(body.text).take_while(|byte| *byte != b'\n'));
+    let count = |separator: &u8| header.iter().filter(|byte| *byte == separator).count();
+    let present = SEPARATORS.into_iter().filter(|it| count(it) > 0).sorted_by_key(|it| std::cmp::Reverse(count(it)));
+    let separators = match declared {
+        Some(separator) => vec![separator],
+        None if is_tsv && (present.len() == 0 || count(&b'\t') > 0) => vec![b'\t'],
+        None if present.len() == 0 => {
+            refuse_title(body.text)?;
+            vec![b',']
+        }
+        None => present.collect(),
+    };
+    let attempt = |separator: u8| {
+        let first_line = body.text.split(|byte| *byte == b'\n').next().unwrap_or_default().trim_ascii_end();
+        let spaced = first_line.windows(2).filter(|pair| *pair == [separator, b' ']).count();
+        let is_spaced = count(&separator) > 0
+            && spaced >= count(&separator)
+            && unquoted(first_line).tuple_windows().all(|(a, b)| a != separator || b == b' ');
+        let dialect =
+            CsvDialect { separator, has_quotes: true, is_spaced, has_bare_returns, header_bytes: 0, empty_fields: 0 };
+        let bare = CsvDialect { has_quotes: false, ..dialect };
+        let is_bare =
+            whole_records(body, &Syntax::Csv(dialect)).is_err() && whole_records(body, &Syntax::Csv(bare)).is_ok();
+        read(body, if is_bare { bare } else { dialect })
+    };
+    let mut outcomes = separators.iter().map(|separator| (*separator, attempt(*separator))).collect_vec();
+    let fitting = outcomes.iter().positions(|(_, outcome)| outcome.is_ok()).collect_vec();
+    if let [first, second, ..] = fitting[..]
+        && count(&outcomes[first].0) == count(&outcomes[second].0)
+    {
+        let [first, second] = [first, second].map(|position| char::from(outcomes[position].0));
+        let remedy = "put the names in quotes, or add a first line such as sep=;";
+        return Err(Fault::new(0, format!("both {first:?} and {second:?} may be the separator; {remedy}")));
+    }
+    outcomes.swap_remove(fitting.first().map_or(0, |first| *first)).1
+}
+
+/// A first line without a separator is the name of the only column, unless the other lines have one.
+fn refuse_title(text: &[u8]) -> Result<(), Fault> {
+    let plain = Vec::from_iter(unquoted(text));
+    let lines = plain.split(|byte| *byte == b'\n').skip(1).filter(|line| !line.trim_ascii().is_empty());
+    let is_common =
+        |separator: &u8| 2 * lines.clone().filter(|line| line.contains(separator)).count() > lines.clone().count();
+    match SEPARATORS.iter().find(|separator| is_common(separator)) {
+        Some(separator) => {
+            let separator = char::from(*separator);
+            Err(Fault::new(
+                0,
+                format!("it has no {separator:?}, which separates the fields of later lines; {TITLE_REMEDY}"),
+            ))
+        }
+        None => Ok(()),
+    }
+}
+
+/// A row that is looked at again once all others are known.
+struct Kept {
+    at: usize,
+    cells: Vec<String>,
+}
+
+impl Kept {
+    fn of(at: usize, row: &Row<'_>) -> Self {
+        Self { at, cells: (0..row.width()).map(|it| row.get(it).unwrap_or_default().trim_ascii().to_owned()).collect() }
+    }
+}
+
+fn read(body: Window<'_>, mut dialect: CsvDialect) -> Result<Option<Found>, Fault> {
+    let text = whole_records(body, &Syntax::Csv(dialect))?;
+    // The header, the first row, and the latest. The rows between those are in `others`.
+    let (mut kept, mut others, mut rows) = (Vec::<Kept>::new(), Vec::new(), 0);
+    let (candidates, has_semicolons) = (candidates(), dialect.separator == b';');
+    let observe = |columns: &mut [Observed], row: &Kept| {
+        for (column, cell) in columns.iter_mut().zip(&row.cells).filter(|(_, cell)| !cell.is_empty()) {
+            column.merge(&Observed::Scalars(Scalars::of_csv(cell, column.possible(), &candidates, has_semicolons)));
+        }
+    };
+    for_each_row(text, &dialect, |at, row| {
+        match kept.first() {
+            None if row.width() > MOST_COLUMNS => return Err(format!("it has more than {MOST_COLUMNS} fields")),
+            None => others.resize(row.width(), Observed::Nothing),
+            Some(header) if row.width() > header.cells.len() && rows < 5 => {
+                check_row(row, &header.cells).map_err(|cause| format!("{cause}; {TITLE_REMEDY}"))?;
+            }
+            Some(header) => check_row(row, &header.cells)?,
+        }
+        rows += usize::from(!kept.is_empty());
+        kept.drain(kept.len().min(2)..).for_each(|between| observe(&mut others, &between));
+        kept.push(Kept::of(at, row));
+        Ok(())
+    })?;
+    if rows == 0 && !body.is_last {
+        return Ok(None);
+    }
+    let Some((header, data)) = kept.split_first() else {
+        let syntax = Syntax::Csv(CsvDialect { header_bytes: text.len() as u64, ..dialect });
+        return Ok(Some(Found { syntax, columns: IndexMap::new(), rows, text_bytes: 0 }));
+    };
+    if let [first, last] = data {
+        observe(&mut others, last);
+        refuse_second_header(first, &others, rows)?;
+        body.is_last.then(|| refuse_totals(last, &others)).transpose()?;
+    }
+    data.first().into_iter().for_each(|first| observe(&mut others, first));
+    let columns = name_columns(header, others)?;
+    dialect.empty_fields = header.cells.len() - columns.len();
+    dialect.header_bytes = data.first().map_or(text.len(), |first| first.at) as u64;
+    Ok(Some(Found { syntax: Syntax::Csv(dialect), columns, rows, text_bytes: text.len() }))
+}
+
+/// For each column that has a type, whether the row's cell is of it. `None` if the cell is empty, or a word for that.
+fn fits<'a>(row: &'a Kept, columns: &'a [Observed]) -> impl Iterator<Item = Option<bool>> + Clone {
+    let typed = row.cells.iter().zip(columns).filter(|(_, column)| !column.data_type().is_string());
+    typed.map(|(cell, column)| {
+        let is_missing = cell.is_empty() || MISSING.contains(&&*cell.to_lowercase());
+        (!is_missing).then(|| Scalars::of_csv(cell, column.possible(), &candidates(), false).fits != 0)
+    })
+}
+
+/// A row of units, or of the real names below a row of headings, has words wherever the other rows have numbers or dates.
+fn refuse_second_header(first: &Kept, others: &[Observed], rows: usize) -> Result<(), Fault> {
+    let (cells, has_digits) =
+        (fits(first, others), first.cells.iter().any(|it| it.starts_with(|it: char| it.is_ascii_digit())));
+    let (typed, misfits) = (cells.clone().count(), cells.clone().filter(|fits| *fits == Some(false)).count());
+    // One word among numbers, in a row that is otherwise filled, is more likely a code.
+    let stands_out = misfits > 1 || (misfits == 1 && (typed > 1 || first.cells.iter().any(String::is_empty)));
+    match rows > 2 && stands_out && !has_digits && cells.flatten().all(|fits| !fits) {
+        true => {
+            Err(Fault::new(first.at, "it looks like a second header, or a row of units; keep only one line of names"))
+        }
+        false => Ok(()),
+    }
+}
+
+fn refuse_totals(last: &Kept, columns: &[Observed]) -> Result<(), Fault> {
+    let mut cells = last.cells.iter().filter(|cell| !cell.is_empty());
+    let is_total = cells.next().is_some_and(|label| TOTALS.contains(&label.to_lowercase().trim_end_matches(':')));
+    match is_total && fits(last, columns).any(|fits| fits == Some(true)) {
+        true => Err(Fault::new(last.at, "it looks like a row of totals, which a sum would count again; remove it")),
+        false => Ok(()),
+    }
+}
+
+/// Drops the last columns if they have neither a name nor a value.
+fn name_columns(header: &Kept, observed: Vec<Observed>) -> Result<IndexMap<String, Observed>, Fault> {
+    let fault = |cause: String| Err(Fault::new(header.at, cause));
+    let cells = fits(header, &observed).flatten().collect_vec();
+    if 2 * cells.iter().filter(|fits| **fits).count() > cells.len() && !are_years(header, &observed) {
+        return fault("it looks like a row of values; add a first line with the columns' names".into());
+    }
+    let mut columns = header.cells.iter().cloned().zip(observed).collect_vec();
+    while columns.pop_if(|(name, values)| name.is_empty() && matches!(values, Observed::Nothing)).is_some() {}
+    for (position, (name, values)) in columns.iter_mut().enumerate().filter(|(_, (name, _))| name.is_empty()) {
+        // pandas and R give their index no name.
+        if position > 0 && !matches!(values, Observed::Nothing) {
+            return fault(format!(
+                "its field {} is empty, but names a column that has values; {TITLE_REMEDY}",
+                position + 1
+            ));
+        }
+        *name = format!("_col{position}");
+    }
+    match columns.iter().map(|(name, _)| name).duplicates_by(|name| name.to_lowercase()).next() {
+        Some(name) => fault(format!("the header has two columns named {name}")),
+        None => Ok(columns.into_iter().collect()),
+    }
+}
+
+/// Whether the columns of numbers are named by years that follow each other, as in a pivot table.
+fn are_years(header: &Kept, observed: &[Observed]) -> bool {
+    let typed = header.cells.iter().zip(observed).filter(|(_, column)| !column.data_type().is_string());
+    let years: Option<Vec<u16>> =
+        typed.map(|(name, _)| name.parse().ok().filter(|it| (1900..2200).contains(it))).collect();
+    years.is_some_and(|years| years.len() > 1 && years.iter().tuple_windows().all(|(a, b)| a.abs_diff(*b) == 1))
+}

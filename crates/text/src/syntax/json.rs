@@ -1,0 +1,219 @@
+//! JSON objects as rows. `serde_json` takes one level apart at a time, and values stay text until their column is known.
+//! So no number passes through a double, and what is not read is only stepped over.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use holdfast_tables::text::{HiveLines, OpenXOptions};
+use serde::Deserialize;
+use serde::de::{Deserializer as _, MapAccess, Visitor};
+use serde_json::Deserializer;
+use serde_json::value::RawValue;
+
+use super::{distinct_entries, json_values};
+use crate::column::{Column, Record, Value, Values};
+use crate::fault::Fault;
+use crate::values::hive;
+
+#[derive(Clone, Copy)]
+pub enum Rules<'a> {
+    /// Those of a folder.
+    Exact,
+    /// Trino's format `JSON`.
+    Hive(&'a HiveLines),
+    OpenX(&'a HiveLines, &'a OpenXOptions),
+}
+
+/// A JSON string, which is borrowed unless it has escapes.
+#[derive(Deserialize)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+/// The contents of a string, or else the value as it is written.
+#[inline]
+pub fn unquoted(json: &str) -> Result<Cow<'_, str>, String> {
+    match json.as_bytes() {
+        [b'"', within @ .., b'"'] if !within.contains(&b'\\') => Ok(json[1..json.len() - 1].into()),
+        [b'"', ..] => serde_json::from_str(json).map(|Text(text)| text).map_err(|error| malformed(&error)),
+        _ => Ok(json.into()),
+    }
+}
+
+fn malformed(error: &serde_json::Error) -> String {
+    let message = error.to_string();
+    format!("it is not valid JSON: {}", message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause))
+}
+
+struct Entries<F>(F);
+
+impl<'a, F: FnMut(Cow<'a, str>, &'a str)> Visitor<'a> for Entries<F> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    #[inline]
+    fn visit_map<A: MapAccess<'a>>(mut self, mut map: A) -> Result<(), A::Error> {
+        while let Some((Text(key), value)) = map.next_entry::<_, &RawValue>()? {
+            self.0(key, value.get());
+        }
+        Ok(())
+    }
+}
+
+/// Gives each key and value of the object with which `json` begins to `read`. Nothing may follow it, if `is_all`.
+#[inline]
+pub fn for_each_entry<'a>(json: &'a str, is_all: bool, read: impl FnMut(Cow<'a, str>, &'a str)) -> Result<(), String> {
+    if !json.trim_ascii_start().starts_with('{') {
+        return Err("it is not a JSON object".into());
+    }
+    let mut parser = Deserializer::from_str(json);
+    let outcome = parser.deserialize_map(Entries(read));
+    outcome.and_then(|()| if is_all { parser.end() } else { Ok(()) }).map_err(|error| malformed(&error))
+}
+
+/// Those of the array with which `json` begins.
+pub fn items(json: &str) -> Result<Vec<&str>, String> {
+    let items = Vec::<&RawValue>::deserialize(&mut Deserializer::from_str(json)).map_err(|error| malformed(&error))?;
+    Ok(items.into_iter().map(RawValue::get).collect())
+}
+
+/// Gives the text of each row of a folder's file to `read`: each line that is not blank, or each value of a document.
+pub fn for_each_object<'a>(
+    text: &'a str,
+    is_document: bool,
+    mut read: impl FnMut(&'a str) -> Result<(), String>,
+) -> Result<(), Fault> {
+    let position = |part: &str| part.as_ptr().addr() - text.as_ptr().addr();
+    let mut read_at = |object: &'a str| read(object).map_err(|cause| Fault::new(position(object), cause));
+    if !is_document {
+        let mut start = 0;
+        for end in memchr::memchr2_iter(b'\n', b'\r', text.as_bytes()).chain([text.len()]) {
+            Some(text[start..end].trim_ascii()).filter(|line| !line.is_empty()).map_or(Ok(()), &mut read_at)?;
+            start = end + 1;
+        }
+        return Ok(());
+    }
+    for value in Deserializer::from_str(text).into_iter::<&RawValue>() {
+        let line_start = |line: usize| text.split_inclusive('\n').take(line.saturating_sub(1)).map(str::len).sum();
+        let value = value.map_err(|error| Fault::new(line_start(error.line()), malformed(&error)))?.get();
+        match value.starts_with('[') {
+            true => {
+                items(value).map_err(|it| Fault::new(position(value), it))?.into_iter().try_for_each(&mut read_at)?
+            }
+            false => read_at(value)?,
+        }
+    }
+    Ok(())
+}
+
+/// A line that is neither an object nor an array is a row of NULLs.
+pub fn push_open_x_line(
+    record: &mut Record,
+    line: &str,
+    lines: &HiveLines,
+    options: &OpenXOptions,
+) -> Result<(), String> {
+    let line = hive::trim(line);
+    // Any other fault may be a form that OpenX reads and we do not, such as a key without quotes.
+    let is_cut_short = || <&RawValue>::deserialize(&mut Deserializer::from_str(line)).is_err_and(|it| it.is_eof());
+    if !line.starts_with(['{', '[']) || (options.ignores_malformed && is_cut_short()) {
+        record.push_nulls();
+        return Ok(());
+    }
+    push_record(record, line, Rules::OpenX(lines, options))
+}
+
+pub fn push_record(record: &mut Record, json: &str, rules: Rules<'_>) -> Result<(), String> {
+    let is_positional = matches!(rules, Rules::OpenX(..)) && json.starts_with('[');
+    let found = if is_positional { items(json)?.into_iter().map(Some).collect() } else { by_key(record, json, rules)? };
+    for member in &mut record.members {
+        let value = found.get(if is_positional { member.position } else { member.key_position }).copied().flatten();
+        push(&mut member.column, value.unwrap_or("null"), rules).map_err(|cause| member.blame(&cause))?;
+    }
+    Ok(())
+}
+
+/// The object's value for each position of the record.
+#[inline]
+fn by_key<'a>(record: &Record, json: &'a str, rules: Rules<'_>) -> Result<Vec<Option<&'a str>>, String> {
+    let (mut found, mut next, mut fault) = (vec![None; record.keys.len()], 0, None);
+    let (is_exact, has_distinct_keys) = (matches!(rules, Rules::Exact), record.keys.len() == record.positions.len());
+    for_each_entry(json, is_exact, |key, value| {
+        // Most files have their keys in one order.
+        let is_next = has_distinct_keys && record.keys.get(next).is_some_and(|expected| *expected == key);
+        let known = is_next.then_some(next).or_else(|| record.positions.get(&*key).copied());
+        match (known.or_else(|| alike(record, &key, rules)), rules) {
+            (Some(position), _) => {
+                if found[position].replace(value).is_some() && is_exact {
+                    fault = Some("an object has one key twice");
+                }
+                next = position + 1;
+            }
+            (None, Rules::Exact) if record.is_whole && value != "null" => {
+                fault = Some(
+                    "it has a key that the sample of the table's first rows lacks; select fewer columns or fields, move its row up, or declare the table's columns",
+                );
+            }
+            (None, Rules::OpenX(_, options)) if options.has_dots_in_keys => {
+                let plain = if options.any_case { key.to_lowercase() } else { key.into_owned() }.replace('.', "_");
+                record.positions.get(&plain).into_iter().for_each(|position| _ = found[*position].get_or_insert(value));
+            }
+            (None, _) => {}
+        }
+    })?;
+    fault.map_or(Ok(found), |fault| Err(fault.into()))
+}
+
+/// The position of a key that is not spelled like its field.
+fn alike(record: &Record, key: &str, rules: Rules<'_>) -> Option<usize> {
+    let any_case = || key.contains(char::is_uppercase).then(|| record.positions.get(&key.to_lowercase()).copied())?;
+    let numbered = || key.strip_prefix("_col")?.parse().ok().filter(|position| *position < record.keys.len());
+    match rules {
+        Rules::Hive(_) => any_case().or_else(numbered),
+        Rules::OpenX(_, options) if options.any_case => any_case(),
+        Rules::OpenX(..) | Rules::Exact => None,
+    }
+}
+
+#[inline]
+fn push(column: &mut Column, json: &str, rules: Rules<'_>) -> Result<(), String> {
+    let value = match column.values {
+        _ if json == "null" => Value::Null,
+        Values::Lists(..) | Values::Structs(_) => return push_nested(column, json, rules),
+        _ => json_values::parse(json, &column.data_type, rules)?,
+    };
+    column.push(value);
+    Ok(())
+}
+
+fn push_nested(column: &mut Column, json: &str, rules: Rules<'_>) -> Result<(), String> {
+    let is_open_x = matches!(rules, Rules::OpenX(..));
+    let is_blank = is_open_x && json.starts_with('"') && hive::trim(&unquoted(json)?).is_empty();
+    match (&mut column.values, json.as_bytes()[0]) {
+        (Values::Structs(record), b'{') => push_record(record, json, rules)?,
+        (Values::Structs(record), b'[') if is_open_x => push_record(record, json, rules)?,
+        (Values::Structs(record), _) if is_blank => record.push_nulls(),
+        (Values::Lists(_, within), first) => match (&mut within[..], first) {
+            ([item], b'[') => items(json)?.into_iter().try_for_each(|value| push(item, value, rules))?,
+            ([item], _) if is_open_x && json != "\"\"" => push(item, json, rules)?,
+            ([keys, values], b'{') => push_entries(keys, values, json, rules)?,
+            _ if is_blank => return push(column, "null", rules),
+            _ => return Err(json_values::misfit(&column.data_type, rules)),
+        },
+        _ => return Err(json_values::misfit(&column.data_type, rules)),
+    }
+    column.end_nested();
+    Ok(())
+}
+
+fn push_entries(keys: &mut Column, values: &mut Column, json: &str, rules: Rules<'_>) -> Result<(), String> {
+    let parse = |(key, value)| Ok((json_values::parse_key(key, &keys.data_type, rules)?, value));
+    let mut entries = json_values::entries(json, rules)?.into_iter().map(parse).collect::<Result<Vec<_>, String>>()?;
+    distinct_entries(&mut entries, true);
+    for (key, value) in entries {
+        keys.push(key);
+        push(values, value, rules)?;
+    }
+    Ok(())
+}
