@@ -113,6 +113,12 @@ impl Catalogs {
         self
     }
 
+    /// Lets a long check of who shares a table's files outlive its coordinator.
+    pub fn checkpointing_in(self, store: &Arc<dyn ObjectStore>) -> Self {
+        self.by_name.values().for_each(|catalog| catalog.neighbours.checkpoint_in(store));
+        self
+    }
+
     /// Notes on which disk each table in a folder of tables is.
     pub async fn note_mounts(&self) -> Result<()> {
         for mounts in Vec::from_iter(self.metastores.0.values().filter_map(|it| it.mounts())) {

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_catalog::{Deletion, InUse, Intent, LiveWrite, Queries};
 use holdfast_ledger::{Found, Ledger};
-use holdfast_protocol::{Change, ErrorCode, NodeId, QueryError, QueryLog};
+use holdfast_protocol::{Change, ErrorCode, NodeId, QueryError, QueryLog, QueryState};
 use moka::sync::Cache;
 use parking_lot::Mutex;
 
@@ -99,6 +99,21 @@ impl Queries for LiveQueries<'_> {
         }
         Ok(drops)
     }
+
+    async fn completed_drops(&self) -> Result<Vec<Intent>, QueryError> {
+        // A query gets its verdict as it is retired, so in this order none is missed.
+        let (mut logs, verdicts) = (self.unretired().await?, self.ledger.verdicts().await?);
+        let reads = Vec::from_iter(verdicts.iter().map(|(query, token)| self.ledger.verdict(query, token)));
+        let retired: Vec<_> = stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_collect().await?;
+        logs.extend(retired.into_iter().flatten().map(Arc::new));
+        let mut drops = Vec::new();
+        for log in logs.iter().filter(|log| log.state() == QueryState::Complete && !log.withdrawn) {
+            if let Some(change) = log.acceptance.change.as_ref().filter(|it| !it.has_rows) {
+                drops.extend(self.commits.intent(&log.id, change).await?.filter(Intent::drops));
+            }
+        }
+        Ok(drops)
+    }
 }
 
 impl<'a> LiveQueries<'a> {
@@ -116,13 +131,15 @@ impl<'a> LiveQueries<'a> {
     }
 
     async fn running(&self) -> Result<Vec<Arc<QueryLog>>, QueryError> {
+        Ok(self.unretired().await?.into_iter().filter(|log| log.ending.is_none()).collect())
+    }
+
+    async fn unretired(&self) -> Result<Vec<Arc<QueryLog>>, QueryError> {
         let (live, mut logs) = (self.ledger.live_queries().await?, Vec::new());
         let reads = Vec::from_iter(live.iter().map(|query| self.logs.read_at_least_outline(&query.id)));
         let mut reads = stream::iter(reads).buffer_unordered(READS_AT_ONCE);
         while let Some(found) = reads.try_next().await? {
-            if let Found::Query(reading) = found
-                && reading.log.ending.is_none()
-            {
+            if let Found::Query(reading) = found {
                 logs.push(reading.log.clone());
             }
         }

@@ -80,6 +80,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let catalogs = catalogs
         .packing_footers_in(&store)
         .noting_mounts_in(&store)
+        .checkpointing_in(&store)
         .remembering_in(Arc::new(WarehousePositions::new(ledger.clone())));
 
     // If the ledger or the store is down the node starts anyway, and answers 503 until it has checked them.

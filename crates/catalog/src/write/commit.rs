@@ -72,6 +72,11 @@ pub trait Fence: Sync {
         Ok(Vec::new())
     }
 
+    /// See [`Queries::completed_drops`].
+    async fn completed_drops(&self) -> Result<Vec<Intent>> {
+        Ok(Vec::new())
+    }
+
     /// Whether a peer is waiting to try, so that a service which is silent is not worth a long wait.
     fn may_pass_on(&self) -> bool {
         false
@@ -130,6 +135,10 @@ impl Queries for Commit<'_> {
 
     async fn running_drops(&self) -> Result<Vec<Intent>> {
         self.fence.running_drops().await
+    }
+
+    async fn completed_drops(&self) -> Result<Vec<Intent>> {
+        self.fence.completed_drops().await
     }
 }
 

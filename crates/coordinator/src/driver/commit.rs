@@ -85,6 +85,11 @@ struct Turn<'a> {
 }
 
 impl Turn<'_> {
+    fn queries(&self) -> LiveQueries<'_> {
+        let Effects { ledger, logs, membership, being_planned, commits, .. } = self.effects;
+        LiveQueries { ledger, logs, membership, being_planned, commits }
+    }
+
     /// An owner that is committing may write nothing, so this is also how it learns that it has been deposed.
     async fn log(&self) -> Result<Arc<QueryLog>, QueryError> {
         match self.effects.logs.read(self.query).await? {
@@ -169,13 +174,15 @@ impl Fence for Turn<'_> {
     }
 
     async fn in_use(&self, intent: &Intent) -> Result<InUse, QueryError> {
-        let Effects { ledger, logs, membership, being_planned, commits, .. } = self.effects;
-        LiveQueries { ledger, logs, membership, being_planned, commits }.in_use(intent).await
+        self.queries().in_use(intent).await
     }
 
     async fn running_drops(&self) -> Result<Vec<Intent>, QueryError> {
-        let Effects { ledger, logs, membership, being_planned, commits, .. } = self.effects;
-        LiveQueries { ledger, logs, membership, being_planned, commits }.running_drops().await
+        self.queries().running_drops().await
+    }
+
+    async fn completed_drops(&self) -> Result<Vec<Intent>, QueryError> {
+        self.queries().completed_drops().await
     }
 
     fn may_pass_on(&self) -> bool {

@@ -12,7 +12,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use holdfast_commit::is_private;
+use holdfast_commit::{is_private, private_mark};
 use holdfast_iceberg::Locator;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
@@ -24,6 +24,7 @@ use object_store::path::Path;
 use object_store::{ListResult, ObjectMeta};
 
 use super::reachable::{Purpose, Reachable, empty_if_missing, is_missing, named_by_metadata};
+use super::self_contained::SelfContained;
 use super::walk::Walk;
 use super::{FileId, folders_of, times_of};
 use crate::TableName;
@@ -32,7 +33,7 @@ use crate::iceberg::{
     IcebergTable, MetadataFiles, Snapshot, TableMetadata, metadata_version, read_metadata_for_a_while,
 };
 use crate::metastore::{Definition, Listed, Metastore};
-use crate::write::{Files, manifests};
+use crate::write::{Files, Intent, Operation, manifests};
 
 /// Of a table that lacks some of its files, as it does if it was loaded just before an expiry.
 const MOST_LOADS: usize = 6;
@@ -55,6 +56,8 @@ pub struct Claim {
     /// Hashes of the [`FileId`]s that it leads to there.
     pub(super) files: HashSet<u64>,
     pub(super) doubt: Option<Doubt>,
+    /// The ids of its snapshots, if it is hidden.
+    pub(super) snapshots: Vec<i64>,
 }
 
 /// Some of a table's metadata cannot be read, so it may lead to any file that there was when it was written.
@@ -78,6 +81,17 @@ impl Claim {
         is_hidden(&self.table)
     }
 
+    pub fn has(&self, file: &FileId) -> bool {
+        self.files.contains(&file.hash())
+    }
+
+    /// Whether it is the very table that this `DROP` names, where that has hidden it.
+    pub(super) fn is_hidden_by(&self, drop: &Intent) -> bool {
+        let is_it = |uuid: &Option<String>| self.uuid.as_ref().zip(uuid.as_ref()).is_some_and(|(a, b)| a.eq_ignore_ascii_case(b));
+        drop.dropped().iter().any(|(_, found)| is_it(&found.uuid))
+            && tokens_of(drop).iter().any(|token| has_mark(&self.table, &private_mark(token)))
+    }
+
     pub(super) fn is_related(&self) -> bool {
         !self.folders.is_empty() || !self.files.is_empty()
     }
@@ -89,11 +103,20 @@ pub(super) fn is_hidden(name: &TableName) -> bool {
     is_private(&name.schema) || is_private(&name.table)
 }
 
+pub(super) fn has_mark(name: &TableName, mark: &str) -> bool {
+    name.schema.contains(mark) || name.table.contains(mark)
+}
+
+/// Those that a `DROP` makes private names of.
+pub(super) fn tokens_of(drop: &Intent) -> Vec<String> {
+    let steps = if let Operation::DropSchemaCascade(members) = &drop.operation { members.len() } else { 0 };
+    (0..steps as u64).map(|it| drop.token_of_step(it)).chain([drop.token.clone()]).collect()
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Claims {
     storage: Storage,
-    /// See [`Walk`].
-    self_contained: Cache<u128, ()>,
+    pub self_contained: SelfContained,
     /// Checks that run side by side share their loads, or a burst of `DROP`s would swamp the catalog.
     latest_loads: Cache<TableName, Arc<ContainedTable>>,
 }
@@ -110,7 +133,7 @@ struct ContainedTable {
 impl Claims {
     pub fn new(storage: Storage) -> Self {
         let latest_loads = Cache::builder().max_capacity(MOST_REMEMBERED).time_to_live(LOADS_SHARED_FOR).build();
-        Self { storage, self_contained: Cache::new(MOST_REMEMBERED), latest_loads }
+        Self { storage, self_contained: SelfContained::new(), latest_loads }
     }
 
     /// As of some moment after `listed_at`. `None` if no table has that name any more.
@@ -123,8 +146,8 @@ impl Claims {
         known: &Reachable,
         listed_at: Instant,
     ) -> Result<Option<Claim>> {
-        let mut claim =
-            Claim { table: name.clone(), uuid: None, folders: Vec::new(), files: HashSet::new(), doubt: None };
+        let (uuid, folders, files, doubt, snapshots) = Default::default();
+        let mut claim = Claim { table: name.clone(), uuid, folders, files, doubt, snapshots };
         if let Some(table) = self.latest_loads.get(name)
             && table.loaded_at > listed_at
             && !table.folders.iter().any(|it| it.overlaps(&known.folders))
@@ -243,6 +266,9 @@ impl Claims {
         let own =
             moved_to.map_or_else(|| folders_of(table.location(), Some(&table)), |it| folders_of(&it.to_string(), None));
         claim.uuid = Some(table.uuid().to_owned());
+        if claim.is_hidden() {
+            claim.snapshots.extend(table.snapshots().map(|it| it.snapshot_id));
+        }
         claim.folders = own.iter().map(|it| FileId::parse(it)).collect();
         let locator = moved_to.map(|folder| Locator::found_at(folder, &table));
         let mut walk = Walk::new(&self.self_contained, files, known, claim.folders.clone(), locator);

@@ -21,6 +21,7 @@ mod garbage;
 mod neighbours;
 mod pending;
 mod reachable;
+mod self_contained;
 mod walk;
 
 use std::collections::HashSet;
@@ -62,6 +63,9 @@ pub trait Queries: Sync {
 
     /// The `DROP`s that have not ended. Each may yet put back a table that it has hidden.
     async fn running_drops(&self) -> Result<Vec<Intent>>;
+
+    /// The `DROP`s that are complete, and whose files still wait. Nobody will put their tables back.
+    async fn completed_drops(&self) -> Result<Vec<Intent>>;
 }
 
 /// What the cluster's other live queries need of one table.
@@ -267,6 +271,7 @@ impl Gate<'_> {
         if survey.allows_deletion() {
             survey.claims = self.neighbours.claims(&survey.asker(self.queries)).await?;
             survey.claims.retain(|claim| !survey.subject.is_hidden_as(claim));
+            survey.release_dropped_importers(self.queries).await?;
             survey.claims.iter().for_each(|claim| survey.reachable.add_hashes(&claim.files));
             survey.settle_doubts().await?;
         }
@@ -312,6 +317,19 @@ impl<'a> Survey<'a> {
 
     fn asker<'s>(&'s self, queries: &'s dyn Queries) -> Asker<'s> {
         Asker { known: &self.reachable, uuid: self.table().map(|it| it.uuid()), token: self.token.as_deref(), queries }
+    }
+
+    /// With vended credentials a dropped table stays hidden for the deletion delay. What it has imported is not its own to
+    /// delete afterwards, so it keeps those files only while a query reads it.
+    async fn release_dropped_importers(&mut self, queries: &dyn Queries) -> Result<()> {
+        let pinned = &self.in_use.snapshots;
+        let is_unread_importer =
+            |it: &Claim| it.is_hidden() && it.folders.is_empty() && !it.snapshots.iter().any(|id| pinned.contains(id));
+        if self.token.is_some() && self.claims.iter().any(is_unread_importer) {
+            let drops = queries.completed_drops().await?;
+            self.claims.retain(|it| !(is_unread_importer(it) && drops.iter().any(|drop| it.is_hidden_by(drop))));
+        }
+        Ok(())
     }
 
     /// Fails for a table that cannot be read, unless its last change came before this table's history and before all its files.

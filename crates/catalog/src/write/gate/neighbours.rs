@@ -15,15 +15,15 @@ use holdfast_store::Volume;
 use holdfast_tables::error::Result;
 use holdfast_tables::storage::Storage;
 use moka::sync::Cache;
+use object_store::ObjectStore;
 use rand::seq::SliceRandom;
 
-use super::claim::{Claim, Claims, is_hidden};
+use super::claim::{Claim, Claims, has_mark, is_hidden, tokens_of};
 use super::reachable::{Purpose, Reachable};
 use super::{FileId, Queries};
 use crate::TableName;
 use crate::aliases::Location;
 use crate::metastore::Metastore;
-use crate::write::Operation;
 
 const TABLES_AT_ONCE: usize = 8;
 /// Of one catalog. A table that is renamed during one listing may be missing from it, so there are at least two.
@@ -63,8 +63,7 @@ impl Asker<'_> {
     async fn marks_of_running_drops(&self) -> Result<Vec<String>> {
         let mut marks = Vec::new();
         for drop in self.queries.running_drops().await? {
-            let steps = if let Operation::DropSchemaCascade(members) = &drop.operation { members.len() } else { 0 };
-            let tokens = Vec::from_iter((0..steps as u64).map(|it| drop.token_of_step(it)).chain([drop.token.clone()]));
+            let tokens = tokens_of(&drop);
             if !tokens.iter().any(|token| Some(token.as_str()) == self.token) {
                 marks.extend(tokens.iter().map(|token| private_mark(token)));
             }
@@ -133,6 +132,10 @@ impl Neighbours {
         self.unshared = names.iter().map(|name| name.to_lowercase()).collect();
     }
 
+    pub fn checkpoint_in(&self, store: &Arc<dyn ObjectStore>) {
+        self.claims.self_contained.checkpoint_in(store);
+    }
+
     /// `name` is that of a catalog, a schema or a table, with dots.
     fn is_unshared(&self, name: &str) -> bool {
         let name = format!("{}.", name.to_lowercase());
@@ -154,6 +157,10 @@ impl Neighbours {
 
     /// The claims on the folders of `known`, apart from what that has followed. It fails if nothing is known of some table.
     pub(super) async fn claims(&self, asker: &Asker<'_>) -> Result<Vec<Claim>> {
+        self.claims.self_contained.with_checkpoints(Box::pin(self.check_all(asker))).await
+    }
+
+    async fn check_all(&self, asker: &Asker<'_>) -> Result<Vec<Claim>> {
         let known = asker.known;
         // On a disk, a symbolic link may lead out of the root.
         let is_elsewhere = |metastore: &dyn Metastore| {
@@ -207,7 +214,7 @@ impl Neighbours {
         let look = |name: TableName| async move { (self.claims.of(metastore, &name, known, listed_at).await, name) };
         let mut looks = stream::iter(names).map(look).buffer_unordered(TABLES_AT_ONCE).boxed();
         while let Some((claim, name)) = looks.next().await {
-            let may_return = running.iter().any(|mark| name.schema.contains(mark) || name.table.contains(mark));
+            let may_return = running.iter().any(|mark| has_mark(&name, mark));
             if may_return && asker.would_pass_over(&claim) {
                 let message = format!("a running DROP may put back a table of '{catalog}' that has files of this one");
                 return Err(QueryError::new(ErrorCode::CatalogUnavailable, message));

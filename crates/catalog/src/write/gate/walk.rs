@@ -10,17 +10,19 @@ use holdfast_iceberg::{ListSource, Locator};
 use holdfast_protocol::ErrorCode;
 use holdfast_tables::error::Result;
 use iceberg::spec::ManifestFile;
-use moka::sync::Cache;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::reachable::{Purpose, Reachable, empty_if_missing, is_missing, read_lists, read_manifests};
+use super::self_contained::SelfContained;
 use super::{FileId, snapshot_of_list};
 use crate::iceberg::{ManifestList, Snapshot};
 use crate::write::Files;
 
+const LISTS_IN_A_STEP: usize = 64;
+
 pub(super) struct Walk<'a> {
     /// By [`Self::key`].
-    self_contained: &'a Cache<u128, ()>,
+    self_contained: &'a SelfContained,
     files: Files<'a>,
     known: &'a Reachable,
     /// The table's own.
@@ -40,7 +42,7 @@ pub(super) struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     pub fn new(
-        self_contained: &'a Cache<u128, ()>,
+        self_contained: &'a SelfContained,
         files: Files<'a>,
         known: &'a Reachable,
         folders: Vec<FileId>,
@@ -87,7 +89,7 @@ impl<'a> Walk<'a> {
     /// Whether a list or a manifest is known to lead to no file in the folders that were asked about.
     fn leads_elsewhere(&self, path: &str, snapshot_id: i64) -> bool {
         (self.known.purpose == Purpose::Trial || !self.folders.iter().any(|it| it.overlaps(&self.known.folders)))
-            && self.self_contained.get(&self.key(path, snapshot_id)).is_some()
+            && self.self_contained.contains(self.key(path, snapshot_id))
     }
 
     fn unless_missing<T>(&mut self, path: &str, read: Result<T>) -> Result<Option<T>> {
@@ -113,8 +115,17 @@ impl<'a> Walk<'a> {
     /// leaves such a file, and each list that a snapshot is known to have is followed for that snapshot too.
     async fn follow_lists(&mut self, mut ids: HashMap<String, i64>, may_be_strays: bool) -> Result<()> {
         self.is_contained &= !ids.keys().any(|path| self.known.has_followed(path));
-        ids.retain(|path, id| !self.known.has_followed(path) && !self.leads_elsewhere(path, *id));
-        let lists = Vec::from_iter(ids);
+        ids.retain(|path, _| !self.known.has_followed(path));
+        let mut lists = ids.into_iter();
+        while lists.len() > 0 {
+            // Each is looked up only when its turn comes, since a checkpoint may have told of it by then.
+            let unknown = lists.by_ref().filter(|(path, id)| !self.leads_elsewhere(path, *id));
+            self.follow_unknown_lists(unknown.take(LISTS_IN_A_STEP).collect(), may_be_strays).await?;
+        }
+        Ok(())
+    }
+
+    async fn follow_unknown_lists(&mut self, lists: Vec<(String, i64)>, may_be_strays: bool) -> Result<()> {
         let mut reads = read_lists(self.files, lists.iter().map(|it| ListSource::File(it.0.clone())).collect());
         for (path, id) in lists {
             let read = reads.next().await.expect("each list is read");
@@ -124,7 +135,7 @@ impl<'a> Walk<'a> {
             if let Some(manifests) = self.unless_missing(&path, read)?
                 && self.follow_manifests(manifests).await?
             {
-                self.self_contained.insert(self.key(&path, id), ());
+                self.self_contained.insert(self.key(&path, id));
             }
         }
         Ok(())
@@ -174,7 +185,7 @@ impl<'a> Walk<'a> {
                 is_contained &= if self.locator.is_some() { self.visit(&file.path) } else { self.visit_id(&file.id) };
             }
             if is_contained {
-                self.self_contained.insert(self.key(&listed.manifest_path, listed.added_snapshot_id), ());
+                self.self_contained.insert(self.key(&listed.manifest_path, listed.added_snapshot_id));
             }
             are_contained &= is_contained;
             self.verdicts.insert(listed.manifest_path, is_contained);

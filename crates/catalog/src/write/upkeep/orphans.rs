@@ -143,21 +143,27 @@ impl Catalog {
         survey.reachable().add_lists(files, lists_of(&before)).await?;
         survey.reachable().add(&FileId::parse(&metadata_file));
         survey.reachable().add_lists(files, leases(&listed, &table)).await?;
-        self.spare_recent_metadata(intent, files, &table, &listed, &mut survey).await?;
+        // These come first, since the metadata of a dropped table that had this folder is among them.
         let recent = listed.iter().filter(|it| it.age < removal.retention);
         for pending in Vec::from_iter(recent.filter_map(|it| PendingDeletion::at(files, &it.address))) {
             pending.paths().await?.iter().for_each(|path| survey.reachable().add(&FileId::parse(path)));
         }
+        let foreign = self.spare_recent_metadata(intent, files, &table, &listed, &mut survey).await?;
 
         let ages = survey.in_use().writes.iter().map(|write| write.age + CLOCK_SLACK);
         let least_age = ages.fold(removal.retention, Duration::max);
         let old = listed.into_iter().filter(|it| it.age >= least_age && !it.is_bookkeeping()).map(|it| it.address);
         // A symbolic link may lead out of the two folders.
         let candidates = Vec::from_iter(old.filter(|file| folders.iter().any(|own| file.below(own).is_some())));
-        if survey.spares_all(&candidates).await {
+        if foreign.is_empty() && survey.spares_all(&candidates).await {
             return Ok(0);
         }
         let survey = self.gate(commit).complete(survey).await?;
+        // With vended credentials, a dropped table waits under a private name, and keeps its files like any other.
+        let is_of_dropped = |file: &Address| survey.claims().iter().any(|it| it.is_hidden() && it.has(&FileId::of(file)));
+        if let Some(file) = foreign.iter().find(|file| !is_of_dropped(file)) {
+            return Err(shared(intent, &format!("another table, which has {file}")));
+        }
         check_not_shared(intent, &table, &folders, &survey)?;
         survey.sift(candidates).await.delete(files.storage).await
     }
@@ -177,7 +183,7 @@ impl Catalog {
         Ok(count)
     }
 
-    /// Follows the listed metadata files that are not in the table's log.
+    /// Follows the listed metadata files that are not in the table's log. Returns those that are another table's.
     async fn spare_recent_metadata(
         &self,
         intent: &Intent,
@@ -185,7 +191,8 @@ impl Catalog {
         table: &TableMetadata,
         listed: &[Listed],
         survey: &mut OwnSurvey<'_>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Address>> {
+        let mut foreign = Vec::new();
         let (reachable, has_other_writers) = (survey.reachable(), self.writable(&intent.catalog)?.has_other_writers());
         let strays = listed.iter().filter(|file| file.is_metadata() && !reachable.contains(&FileId::of(&file.address)));
         let read = async |file: &'_ Listed| {
@@ -195,9 +202,7 @@ impl Catalog {
         let history_begins_ms = table.metadata_log().first().map_or(table.last_updated_ms(), |it| it.timestamp_ms);
         while let Some((file, read)) = reads.next().await {
             match read.map(|(stray, _charge)| stray) {
-                Ok(stray) if !stray.uuid().eq_ignore_ascii_case(table.uuid()) => {
-                    return Err(shared(intent, &format!("another table, which has {file}")));
-                }
+                Ok(stray) if !stray.uuid().eq_ignore_ascii_case(table.uuid()) => foreign.push(file.clone()),
                 Ok(stray) if stray.last_updated_ms() < history_begins_ms || !has_other_writers => continue,
                 Ok(stray) => {
                     reachable.add_lists(files, lists_of(&stray)).await?;
@@ -209,7 +214,7 @@ impl Catalog {
             }
             reachable.add(&FileId::of(&file));
         }
-        Ok(())
+        Ok(foreign)
     }
 
     /// The table as it is now, and a metadata file that is its current one or in its log.

@@ -42,6 +42,10 @@ impl Queries for Overruled<'_> {
     async fn running_drops(&self) -> Result<Vec<Intent>> {
         self.0.running_drops().await
     }
+
+    async fn completed_drops(&self) -> Result<Vec<Intent>> {
+        self.0.completed_drops().await
+    }
 }
 
 fn steps(whole: &Intent, members: &Members) -> Vec<Intent> {
