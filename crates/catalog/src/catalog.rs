@@ -21,6 +21,7 @@ use crate::metastore::{Definition, Metastore, Opened, Witness};
 use crate::server_locations::ServerLocations;
 use crate::uncommitted::Uncommitted;
 use crate::write::gate::Neighbours;
+use crate::write::upkeep::Switches;
 use crate::write::{Kind, Turns, Writable};
 use crate::{Location, Selection};
 
@@ -41,6 +42,7 @@ pub struct Catalog {
     pub(crate) witness: Option<Arc<Witness>>,
     /// See [`Self::deletion_delay`].
     pub(crate) deletion_delay: Duration,
+    pub(crate) upkeep: Switches,
     /// Present if the metastore is a server.
     pub(crate) locations: Option<Arc<ServerLocations>>,
     /// By schema and name. A metastore is asked with the cluster's own credentials, so its answer is the same for all
@@ -55,6 +57,7 @@ impl Catalog {
         neighbours: Neighbours,
         uncommitted: Uncommitted,
         witness: Option<Arc<Witness>>,
+        upkeep: Switches,
     ) -> Self {
         let witness = witness.filter(|_| metastore.is_server());
         let locations = metastore.is_server().then(|| Arc::new(ServerLocations::new(metastore.clone())));
@@ -67,6 +70,7 @@ impl Catalog {
             uncommitted,
             witness,
             deletion_delay,
+            upkeep,
             locations,
             turns,
             definitions,

@@ -21,6 +21,7 @@ use crate::catalog::Catalog;
 use crate::metastore::{self, Metastore};
 use crate::uncommitted::Uncommitted;
 use crate::write::gate::Neighbours;
+use crate::write::upkeep::Switches;
 use crate::{CatalogUrl, Positions, Request, Selection, TableName};
 
 /// A client is waiting for the pin. It is better told soon that the store is down, and to send its query again.
@@ -56,8 +57,17 @@ impl Catalogs {
     /// is refused now, and any other table when it is pinned.
     pub fn open(urls: &[CatalogUrl], store: Option<&Address>) -> Result<Self> {
         let (storage, mut opened) = (Storage::new(RETRY_FOR).throttled(), BTreeMap::new());
-        for given in urls {
-            let metastore = metastore::open(given, urls, &storage, store).map_err(|error| given.blame(error))?;
+        let (mut urls, mut switches) = (urls.to_vec(), BTreeMap::new());
+        for given in &mut urls {
+            let (url, upkeep) = Switches::split(&given.url).map_err(|error| given.blame(error))?;
+            given.url = url;
+            switches.insert(given.name.clone(), upkeep);
+        }
+        for given in &urls {
+            let metastore = metastore::open(given, &urls, &storage, store).map_err(|error| given.blame(error))?;
+            if switches[&given.name].upkeep && metastore.1.is_none() {
+                return Err(given.blame(unsupported("auto_upkeep is for a warehouse or an Iceberg REST catalog")));
+            }
             if opened.insert(given.name.clone(), metastore).is_some() {
                 return Err(unsupported(format!("two catalogs are called {}", given.name)));
             }
@@ -69,10 +79,10 @@ impl Catalogs {
         let neighbours = Neighbours::new(metastores.0.clone(), readers.storage.clone());
         // The first by name, so that all coordinators choose the same.
         let witness = opened.values().find_map(|(_, writable)| writable.as_ref()?.witness()).map(Arc::new);
-        let catalog = |metastore| {
-            Catalog::new(metastore, readers.clone(), neighbours.clone(), uncommitted.clone(), witness.clone())
+        let catalog = |metastore, upkeep| {
+            Catalog::new(metastore, readers.clone(), neighbours.clone(), uncommitted.clone(), witness.clone(), upkeep)
         };
-        let by_name = opened.into_iter().map(|(name, it)| (name, catalog(it)));
+        let by_name = opened.into_iter().map(|(name, it)| (name.clone(), catalog(it, switches[&name])));
         let sources = urls.iter().map(|given| (given.name.clone(), metastore::source(&given.url))).collect();
         Ok(Self { by_name: by_name.collect(), sources, metastores, storage: readers.storage })
     }

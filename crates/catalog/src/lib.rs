@@ -21,9 +21,9 @@ pub use catalog::Catalog;
 pub use catalogs::Catalogs;
 pub use found::Found;
 pub use holdfast_connector::{
-    Alteration, ColumnChange, ColumnDefinition, ColumnLineage, DEFAULT_CATALOG, DEFAULT_SCHEMA, IfExists, Lineage,
-    Procedure, Property, Request, SYSTEM_CATALOG, Selection, Shift, SnapshotIdentity, TableDefinition, TableName, View,
-    WritePlan,
+    Alteration, Automatic, ColumnChange, ColumnDefinition, ColumnLineage, DEFAULT_CATALOG, DEFAULT_SCHEMA, IfExists,
+    Lineage, Procedure, Property, Request, SYSTEM_CATALOG, Selection, Shift, SnapshotIdentity, TableDefinition,
+    TableName, View, WritePlan,
 };
 pub use holdfast_formats::{ImmutableFile, table_of_files};
 use holdfast_formats::{hive, iceberg};
@@ -33,7 +33,7 @@ pub use holdfast_tables::prune::Bounds;
 pub use holdfast_tables::throttle::with_submitter;
 pub use metastore::WarehouseSetup;
 pub use write::gate::{InUse, LiveWrite, Queries};
-pub use write::upkeep::Deletion;
+pub use write::upkeep::{Assessment, Deletion};
 pub use write::{
     Clearance, Collected, Commit, Committed, Ended, Fence, Fingerprint, Intent, Kind, Plan, Positions, Settled,
     Unsettled, Verdict,

@@ -170,4 +170,14 @@ pub enum Procedure {
     RollbackToSnapshot {
         snapshot_id: i64,
     },
+    Automatic(Automatic),
+}
+
+/// A procedure as the cluster's jobs run it. It does only what its table's `auto_upkeep` allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Automatic {
+    MergeManifests,
+    /// Its plan is complete after [`crate::WritePlan::choose_files`].
+    Compaction,
+    Expiry,
 }

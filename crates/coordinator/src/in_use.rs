@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_catalog::{Deletion, InUse, Intent, LiveWrite, Queries};
 use holdfast_ledger::{Found, Ledger};
-use holdfast_protocol::{Change, ErrorCode, NodeId, QueryError, QueryLog, QueryState};
+use holdfast_protocol::{Change, ErrorCode, NodeId, QueryError, QueryId, QueryLog, QueryState};
 use moka::sync::Cache;
 use parking_lot::Mutex;
 
@@ -25,7 +25,7 @@ use crate::membership::{Member, Membership};
 const READS_AT_ONCE: usize = 32;
 /// How long a deletion waits for a coordinator that does not answer.
 pub const WAIT_BEFORE_DELETING: Duration = Duration::from_secs(18);
-/// The same for the choice of snapshots to expire, which costs no reader its files.
+/// The same for the choice of what to expire or compact, which costs no reader its files.
 const WAIT_BEFORE_CHOOSING: Duration = Duration::from_secs(3);
 const UNREACHED_KEPT: u64 = 1000;
 
@@ -130,6 +130,20 @@ impl<'a> LiveQueries<'a> {
         self.of_accepted(own).await
     }
 
+    /// The running writes that an automatic compaction must give way to.
+    pub async fn rivals_of(&self, compaction: &Intent) -> Result<Vec<QueryId>, QueryError> {
+        let mut rivals = Vec::new();
+        for log in self.running().await? {
+            if let Some(change) = log.acceptance.change.as_ref().filter(|it| it.has_rows) {
+                let intent = self.intent(&log, change).await?;
+                rivals.extend(
+                    (intent.is_rival_of_compaction() && intent.writes_table_of(compaction)).then(|| log.id.clone()),
+                );
+            }
+        }
+        Ok(rivals)
+    }
+
     async fn running(&self) -> Result<Vec<Arc<QueryLog>>, QueryError> {
         Ok(self.unretired().await?.into_iter().filter(|log| log.ending.is_none()).collect())
     }
@@ -171,7 +185,7 @@ impl<'a> LiveQueries<'a> {
     }
 
     async fn await_submissions(&self, own: &Intent) {
-        let wait = if own.is_choosing_snapshots() { WAIT_BEFORE_CHOOSING } else { WAIT_BEFORE_DELETING };
+        let wait = if own.is_only_choosing() { WAIT_BEFORE_CHOOSING } else { WAIT_BEFORE_DELETING };
         let (peers, deletion) = (self.membership.members(), Arc::new(Deletion::by(own)));
         let of_peers = join_all(peers.iter().map(|peer| self.await_peer(peer, &deletion, wait)));
         let here = tokio::time::timeout(wait, self.being_planned.await_submissions(Some(deletion.clone())));

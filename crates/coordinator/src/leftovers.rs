@@ -225,7 +225,7 @@ impl Leftovers {
             }
         }
         if is_applied && !is_foreign {
-            self.outdated.note(node, &intent, has_verdict);
+            self.note_commit(node, &intent, has_verdict);
         }
         if !intent.drops() && !collect_attempts(node, catalog, &intent, log, ended).await? {
             next = Next::Deferred(again_us);
@@ -248,6 +248,14 @@ impl Leftovers {
             None => Ok(next),
             Some(until_us) if now_us < until_us => Ok(Next::Collected(Some(until_us.min(again_us)))),
             Some(_) => self.remove(note).await,
+        }
+    }
+
+    /// Its table may need upkeep, and whoever committed it may have died before it could see to that.
+    fn note_commit(&self, node: &NodeContext, intent: &Intent, is_new: bool) {
+        self.outdated.note(node, intent, is_new);
+        if is_new {
+            node.commits.note_if_tended(intent);
         }
     }
 

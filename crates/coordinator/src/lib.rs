@@ -31,6 +31,7 @@ mod held;
 mod history;
 mod http;
 mod in_use;
+mod jobs;
 mod json;
 mod ledger_quota;
 mod ledger_watch;

@@ -119,6 +119,14 @@ impl Membership {
         }
     }
 
+    /// How many coordinators go before this one, for work that one is enough for. `None` if it is leaving.
+    pub fn rank(&self) -> Option<u32> {
+        let mut members = self.members();
+        members.retain(|member| member.state == NodeState::Active);
+        members.sort_by_key(|member| (!member.stable, member.id));
+        members.iter().position(|member| member.id == self.me.id).map(|rank| rank as u32)
+    }
+
     /// The other coordinators that could take a query from this one.
     pub fn active_peers(&self) -> Vec<Member> {
         let suits = |member: &&Member| {

@@ -24,6 +24,7 @@ use crate::context::NodeContext;
 use crate::driver::{Commits, Driver, Effects, Engine, StepMemory, StoreSearch, watch_for_crashes};
 use crate::failure_detector::FailureDetector;
 use crate::heartbeat::HeartbeatWriter;
+use crate::jobs::{Jobs, tend_tables};
 use crate::ledger_quota::LedgerQuota;
 use crate::live_memory::LiveMemory;
 use crate::logs::Logs;
@@ -109,6 +110,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     parts.spawn(heartbeats.run());
     parts.spawn(detector.run());
     parts.spawn(Collector::new(node.clone()).run());
+    parts.spawn(tend_tables(Jobs::new(node.clone(), service.submissions.clone())));
     parts.spawn(ledger_watch::follow_archive(node.ledger.clone()));
     parts.spawn(positions::note_all(node.catalogs.clone()));
     parts.spawn(crate::access::survey(service.clone()));

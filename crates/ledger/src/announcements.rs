@@ -13,6 +13,11 @@ use crate::{Ledger, LedgerError, format, keys};
 /// Stands until it is retracted, or its query is retired.
 pub struct Announcement(String);
 
+pub(crate) fn made_at_us(key: &str) -> Option<i64> {
+    let [_, time, random] = key.split('.').collect::<Vec<_>>()[..] else { return None };
+    i64::from_str_radix(time, 16).ok().filter(|_| [time.len(), random.len()] == [16; 2])
+}
+
 impl Ledger {
     /// After an error, the record's query must not be accepted.
     pub async fn announce(&self, query: &QueryId, record: &Record) -> Result<Announcement, LedgerError> {
@@ -35,10 +40,6 @@ impl Ledger {
     /// Removes those that were made by `cutoff_us`, and whose coordinators never learned what became of them.
     pub async fn forget_announcements(&self, cutoff_us: i64) -> Result<(), LedgerError> {
         let [pairs] = self.kv.read_each([Read::Keys(keys::ANNOUNCED.into())]).await?;
-        let made_at_us = |key: &str| {
-            let [_, time, random] = key.split('.').collect::<Vec<_>>()[..] else { return None };
-            i64::from_str_radix(time, 16).ok().filter(|_| [time.len(), random.len()] == [16; 2])
-        };
         let old = pairs.into_iter().filter(|pair| made_at_us(&pair.key).is_some_and(|time| time <= cutoff_us));
         for some in Vec::from_iter(old.map(|pair| Write::Delete(pair.key))).chunks(MAX_WRITES) {
             self.kv.write(some.to_vec()).await?;

@@ -23,6 +23,7 @@ pub const VERDICT: &str = "verdict/";
 pub const ENDED: &str = "ended/";
 pub const ACK: &str = "ack/";
 pub const MANIFEST: &str = "manifest/";
+pub const JOB_SUBJECT: &str = "job-subject/";
 pub const HEARTBEAT: &str = "heartbeat/";
 pub const VETO: &str = "veto/";
 pub const ID: &str = "cluster/id";

@@ -34,6 +34,7 @@
 //! | `cluster/spare` | Nothing. It is all that a node of another cluster can write to etcd. | for ever |
 //! | `binding/<table>.<name>`, `bound-name/<name>` | That the access rules have met this table under this name, with its columns; and which had the name last. | until a week after the table is dropped |
 //! | `bound-folder/<folder>`, `cluster/bound-folders` | Which restricted table of a server was last seen in this folder; and a value that changes with any of those. | as long as its binding |
+//! | `job-subject/<table>` | The name of a table whose property asks for jobs. | until that is off, or the name is gone |
 //! | `cluster/swept.<duty>` | When the collector last did that. | for ever |
 //!
 //! `format` declares the values, in an encoding that every later version can read and add to. `guards` has what
@@ -52,6 +53,7 @@ mod fence;
 mod format;
 mod guards;
 mod heartbeats;
+mod jobs;
 mod keys;
 pub mod kv;
 mod locks;
@@ -75,6 +77,7 @@ pub use error::LedgerError;
 pub use format::{decode_ended_log, encode_ended_log};
 pub use guards::{Adopted, Adoption, Witness, forget_warehouse, has_seen_warehouse, pairing_file};
 pub use heartbeats::Census;
+pub use jobs::UnderWay;
 pub use log::{Appended, Found, INLINE_RECORD_BYTES, LiveQuery, Reading, Share};
 use object_store::ObjectStore;
 pub use outline::{abridge, abridge_to};

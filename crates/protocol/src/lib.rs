@@ -9,6 +9,7 @@ mod error;
 mod health;
 mod heartbeat;
 mod ids;
+mod job;
 pub mod keys;
 mod limits;
 mod lock;
@@ -30,6 +31,7 @@ pub use error::{ErrorCode, QueryError};
 pub use health::{Examination, Findings, Measurements, Reading, Sickness, Symptom, Transfer};
 pub use heartbeat::Heartbeat;
 pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId, Timeline};
+pub use job::{JOB_ID_PREFIX, JOB_USER, is_id_of_job};
 pub use limits::{Concurrency, Limits};
 pub use lock::Lock;
 pub use log::{

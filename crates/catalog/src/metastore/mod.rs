@@ -14,7 +14,7 @@ use holdfast_tables::storage::{Storage, parse_address};
 use itertools::Itertools;
 
 pub use self::warehouse::WarehouseSetup;
-pub(crate) use self::warehouse::{Step, Witness};
+pub(crate) use self::warehouse::{SCHEME as WAREHOUSE_SCHEME, Step, Witness};
 use crate::CatalogUrl;
 use crate::aliases::Source;
 use crate::write::Writable;

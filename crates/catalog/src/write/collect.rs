@@ -17,6 +17,9 @@ use super::{Base, Files, Intent, Leases, Operation, TableWrite, Verdict, Whereab
 use crate::Catalog;
 use crate::iceberg::{TableMetadata, metadata_version, read_metadata};
 
+/// Nobody watches an automatic expiry. If it has cost another engine a tag, somebody needs time to notice and recover the rows.
+const DELAY_OF_JOBS_THROUGH_REST: Duration = Duration::from_hours(24);
+
 /// What the ledger says of a write that has ended.
 #[derive(Clone, Copy)]
 pub struct Ended<'a> {
@@ -219,6 +222,9 @@ impl Catalog {
     /// How long after its end the files that a statement frees are deleted. `None` if it leaves none to [`Self::purge`].
     pub fn deletion_delay(&self, intent: &Intent) -> Option<Duration> {
         match intent.expiry() {
+            Some((write, expiry)) if expiry.is_automatic() && write.base.adds_snapshot() => {
+                Some(self.deletion_delay.max(DELAY_OF_JOBS_THROUGH_REST))
+            }
             Some((_, expiry)) => (!expiry.retention.is_zero()).then(|| self.deletion_delay.min(expiry.retention)),
             None => intent.drops().then_some(self.deletion_delay),
         }
@@ -227,7 +233,11 @@ impl Catalog {
     /// Removes the files of what the intent has expired or dropped, unless [`Self::tidy`] does that.
     pub async fn purge(&self, intent: &Intent, queries: &dyn Queries) -> Result<usize> {
         if let Some((write, expiry)) = intent.expiry() {
-            return despite_expiry(|| self.finish_expiry(intent, write, expiry, self.gate(queries))).await;
+            let count = despite_expiry(|| self.finish_expiry(intent, write, expiry, self.gate(queries))).await?;
+            if count > 0 && expiry.is_automatic() && !write.base.adds_snapshot() {
+                self.collect_metadata_after_expiry(intent, expiry.retention, queries).await;
+            }
+            return Ok(count);
         }
         let dropped = match &intent.operation {
             Operation::Drop(relation) => vec![relation],

@@ -174,6 +174,7 @@ impl Catalog {
     pub async fn commit(&self, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
         match self.commit_deleting(commit).await {
             Some(outcome) => outcome,
+            None if commit.intent.is_automatic_compaction() => Box::pin(self.compact_beside_rivals(commit)).await,
             None => self.commit_to_metastore(commit).await,
         }
     }

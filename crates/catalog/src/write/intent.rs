@@ -53,6 +53,9 @@ pub struct Intent {
     /// If the same request has been made before, its count. Nothing is then left to do.
     #[serde(default)]
     pub earlier_count: Option<u64>,
+    /// Whether `auto_upkeep` may be on for its table afterwards. A stored intent may lack this.
+    #[serde(default)]
+    pub(crate) has_upkeep: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -228,6 +231,15 @@ impl Intent {
             _ => return None,
         };
         Some(TableName::new(&self.catalog, &schema.to_lowercase(), &name.to_lowercase()))
+    }
+
+    /// The exact name of the table that it leaves, if upkeep may be on for that.
+    pub fn tended_table(&self) -> Option<TableName> {
+        let (schema, name) = match &self.operation {
+            Operation::Rename { to_schema, to_name, .. } => (to_schema, to_name),
+            _ => (&self.schema, &self.name),
+        };
+        self.has_upkeep.then(|| TableName::new(&self.catalog, schema, name))
     }
 
     /// The tables and views that a `DROP SCHEMA ... CASCADE` drops with its schema.

@@ -17,7 +17,7 @@ use crate::iceberg::sql_types::{to_file_field, to_sql};
 
 pub(super) const COMPRESSION: &str = "write.parquet.compression-codec";
 /// Each with Iceberg's default.
-const FILE_BYTES: (&str, u64) = ("write.target-file-size-bytes", 512 << 20);
+pub(super) const FILE_BYTES: (&str, u64) = ("write.target-file-size-bytes", 512 << 20);
 const ROW_GROUP_BYTES: (&str, u64) = ("write.parquet.row-group-size-bytes", 128 << 20);
 const UUID: spec::Type = spec::Type::Primitive(spec::PrimitiveType::Uuid);
 

@@ -141,6 +141,13 @@ impl<'a> Merger<'a> {
     }
 }
 
+/// By how many manifests merging them all would shorten the list, if all have one encoding.
+pub fn surplus_manifests(table: &TableMetadata, listed: &[ManifestFile]) -> usize {
+    let small = listed.iter().filter(|it| is_mergeable(table, it) && PartitionColumn::of_manifest(table, it).is_some());
+    let alike = small.into_group_map_by(|it| (it.content as u8, it.partition_spec_id));
+    alike.into_values().flat_map(pack).map(|bin| bin.len() - 1).sum()
+}
+
 async fn read(storage: Files<'_>, table: &Metadata, listed: &ManifestFile) -> Result<(Bytes, Manifest)> {
     let file = storage.read(&listed.manifest_path).await?;
     Manifest::decode(&file, listed, table, &[]).await.map(|manifest| (file, manifest))

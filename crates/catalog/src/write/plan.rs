@@ -16,6 +16,7 @@ use super::intent::Replacement;
 use super::layout::{self, Rows};
 use super::rows::RowChange;
 use super::ticket::Ticket;
+use super::upkeep::Switches;
 use super::{Alteration, alter, manifests, replace};
 use super::{Base, ColumnDefinition, Intent, Kind, Layout, Operation, Relation, TableDefinition, TableWrite, Writable};
 use crate::catalog::meant;
@@ -68,6 +69,7 @@ impl Catalog {
             is_lenient: request.is_lenient(),
             uses_private_names: true,
             logs_requests: true,
+            has_upkeep: self.upkeep.may_be_on_after(&request, found.as_ref()),
             fingerprint: fingerprint.map(Fingerprint::for_summary),
             earlier_count: match in_snapshot {
                 Some(count) => Some(count),
@@ -79,7 +81,8 @@ impl Catalog {
         }
         let changes_rows = matches!(request, Request::ChangeRows { .. });
         let cascades = matches!(request, Request::DropSchema { cascades: true, .. });
-        let mut planner = Planner { metastore, plan: Plan { intent, layout: None }, metadata_folder: None };
+        let mut planner =
+            Planner { metastore, switches: self.upkeep, plan: Plan { intent, layout: None }, metadata_folder: None };
         let redefined = match (&request, &found) {
             (Request::Insert | Request::ChangeRows { .. }, _) => None,
             (_, Some(Relation::Table(table))) => Some(table.clone()),
@@ -167,6 +170,7 @@ impl Catalog {
 
 pub(super) struct Planner<'a> {
     pub metastore: &'a dyn Writable,
+    pub switches: Switches,
     pub plan: Plan,
     /// Of a table that exists already. Unlike that of its data, it is never empty, and so is never removed.
     metadata_folder: Option<Address>,

@@ -16,6 +16,7 @@ use super::Property;
 use super::definition::invalid;
 use super::evolution::namesake;
 use super::layout::{COMPRESSION, compression};
+use super::upkeep::{AUTO_EXPIRY, AUTO_UPKEEP};
 use crate::iceberg::sql_types::to_sql;
 
 const FORMAT: &str = "write.format.default";
@@ -24,7 +25,9 @@ pub(super) const BLOOM_FILTER: &str = "write.parquet.bloom-filter-enabled.column
 pub(crate) const DELETES_OLD_METADATA: &str = "write.metadata.delete-after-commit.enabled";
 
 /// The properties that are true or false, and those that are counts, by Trino's name and by Iceberg's.
-const FLAGS: [(&str, &str); 2] = [
+const FLAGS: [(&str, &str); 4] = [
+    ("auto_upkeep", AUTO_UPKEEP),
+    ("auto_expiry", AUTO_EXPIRY),
     ("object_store_layout_enabled", "write.object-storage.enabled"),
     ("delete_after_commit_enabled", DELETES_OLD_METADATA),
 ];
@@ -76,7 +79,7 @@ impl TableProperties {
             Some(text) if !is_valid(&text) => Err(invalid(format!("{name} is {choices}"))),
             text => Ok(text),
         };
-        let key_in = |known: [(&str, &'static str); 2]| known.into_iter().find(|it| it.0 == name).map(|it| it.1);
+        let key_in = |known: &[(&str, &'static str)]| known.iter().find(|it| it.0 == name).map(|it| it.1);
         match name {
             "partitioning" => self.spec = Some(partitioning(list()?, schema)?),
             "sorted_by" => self.sort_order = Some(sort_order(list()?, schema)?),
@@ -109,10 +112,10 @@ impl TableProperties {
                 pairs.iter().try_for_each(|(key, value)| check_extra(key, value))?;
                 self.stored.extend(pairs.iter().cloned());
             }
-            _ if let Some(key) = key_in(FLAGS) => {
+            _ if let Some(key) = key_in(&FLAGS) => {
                 self.store(key, checked(|it| it.parse::<bool>().is_ok(), "true or false")?)
             }
-            _ if let Some(key) = key_in(COUNTS) => {
+            _ if let Some(key) = key_in(&COUNTS) => {
                 self.store(key, checked(|it| it.parse::<i32>().is_ok_and(|count| count >= 0), "a count")?);
             }
             "location" | "data_location" => {

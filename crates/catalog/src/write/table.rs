@@ -78,6 +78,8 @@ pub(crate) struct TableCommitter<'a> {
     compactor: Option<Compactor<'a>>,
     remover: Remover<'a>,
     merger: Merger<'a>,
+    /// The manifests that earlier rounds have written, and that no later one can use.
+    outdated: Vec<String>,
     /// The manifests of this write that each list names.
     named_by: HashMap<String, Vec<String>>,
     /// The manifest list of each round.
@@ -99,6 +101,7 @@ impl<'a> TableCommitter<'a> {
             compactor: None,
             remover: Remover::new(write.files(storage), snapshot_id),
             merger: Merger::new(write.files(storage), snapshot_id),
+            outdated: Vec::new(),
             named_by: HashMap::new(),
             storage: write.files(storage),
             commit,
@@ -133,8 +136,11 @@ impl<'a> TableCommitter<'a> {
         }
         let parent = self.write.base.restored_snapshot().or(current.current_snapshot_id());
         let parent = parent.and_then(|id| current.snapshot_by_id(id)).filter(|_| self.write.base.has_parent());
+        let of_parent = OptionFuture::from(parent.map(|parent| manifests_of(self.storage, current, parent)));
+        let of_parent = of_parent.await.transpose()?.unwrap_or_default();
+        let files = self.files_that_hold(current, &of_parent, files).await?;
         let mut summary = Summary::of_added(&files);
-        let kept = self.kept_manifests(current, parent.map(Arc::as_ref), &files, &mut summary).await?;
+        let kept = self.kept_manifests(current, of_parent, &files, &mut summary).await?;
         let merges_all = matches!(self.write.base, Base::Upkeep(Upkeep::MergeManifests));
         let kept = self.merger.merge(&shaped, kept, if merges_all { Merging::All } else { Merging::WhenMany }).await?;
         let mut listed = Vec::from_iter(self.manifests(&shaped, &files).await?.into_iter().chain(kept));
@@ -247,26 +253,41 @@ impl<'a> TableCommitter<'a> {
         Ok(Snapshot { timestamp_ms: checked.and(time_ms)?.max(earliest), ..snapshot })
     }
 
+    /// All the write's files, unless it is a compaction that gives up some partitions. Fails if a compaction conflicts.
+    async fn files_that_hold(
+        &mut self,
+        current: &TableMetadata,
+        of_parent: &[ManifestFile],
+        files: Arc<[WrittenFile]>,
+    ) -> Result<Arc<[WrittenFile]>> {
+        let (storage, write) = (self.storage, self.write);
+        let Base::Upkeep(Upkeep::Compaction(compaction)) = &write.base else { return Ok(files) };
+        let compactor = self.compactor.get_or_insert_with(|| Compactor::new(storage, self.commit.intent, write));
+        let current = storage.snapshot(Arc::new(current.clone()), of_parent.to_vec())?;
+        let before = compactor.partitions_given_up();
+        let files = compactor.validate(compaction, &current, files).await?;
+        if compactor.partitions_given_up() > before {
+            // What earlier rounds have written adds and removes other files.
+            self.outdated = self.take_manifests();
+        }
+        Ok(files)
+    }
+
     /// The parent's manifests, with the write's deletes and without the files that it removes. Fails if the write conflicts.
     async fn kept_manifests(
         &mut self,
         current: &TableMetadata,
-        parent: Option<&Snapshot>,
+        kept: Vec<ManifestFile>,
         files: &[WrittenFile],
         summary: &mut Summary,
     ) -> Result<Vec<ManifestFile>> {
-        let kept = match parent {
-            Some(parent) => manifests_of(self.storage, current, parent).await?,
-            None => Vec::new(),
-        };
         let (storage, write) = (self.storage, self.write);
         let table = |kept| storage.snapshot(Arc::new(current.clone()), kept);
         match &write.base {
             Base::ChangeRows(change) => self.rows.apply(change, table(kept)?, files, &mut self.remover, summary).await,
             Base::Truncate => self.remover.remove_all(&*table(kept)?, summary).await,
             Base::Upkeep(Upkeep::Compaction(compaction)) => {
-                let compactor =
-                    self.compactor.get_or_insert_with(|| Compactor::new(storage, self.commit.intent, write));
+                let compactor = self.compactor.as_ref().expect("it has been validated");
                 compactor.apply(compaction, table(kept)?, files, &mut self.remover, summary).await
             }
             // One that lists only what an earlier snapshot removed is of no use any more.
@@ -346,7 +367,8 @@ impl<'a> TableCommitter<'a> {
     fn take_manifests(&mut self) -> Vec<String> {
         let of_data = self.manifests.take().into_iter().flat_map(|(_, all)| all);
         let all = of_data.chain(self.rows.take_manifests()).chain(self.remover.take_manifests());
-        all.chain(self.merger.take_manifests()).map(|manifest| manifest.manifest_path).collect()
+        let paths = all.chain(self.merger.take_manifests()).map(|manifest| manifest.manifest_path);
+        paths.chain(self.outdated.drain(..)).collect()
     }
 
     /// Forgets all the lists and manifests that the rounds have written, and returns their paths.
@@ -380,7 +402,11 @@ impl<'a> TableCommitter<'a> {
 }
 
 /// All that its list says of each, and any counts that it lacks.
-async fn manifests_of(storage: Files<'_>, table: &TableMetadata, parent: &Snapshot) -> Result<Vec<ManifestFile>> {
+pub(super) async fn manifests_of(
+    storage: Files<'_>,
+    table: &TableMetadata,
+    parent: &Snapshot,
+) -> Result<Vec<ManifestFile>> {
     let url = &parent.manifest_list;
     if parent.key_id.is_some() {
         return Err(unsupported("writing to an encrypted table is not supported"));

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_protocol::QueryError;
-use holdfast_scheduler::owner::NodeState;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -67,7 +66,10 @@ impl Collector {
         let (mut ledger_time_us, mut moved_at) = (0, Instant::now());
         loop {
             sleep(tick).await;
-            let (Some(rank), Ok(done)) = (collector.rank(), collector.node.ledger.sweeps().await) else { continue };
+            let (Some(rank), Ok(done)) = (collector.node.membership.rank(), collector.node.ledger.sweeps().await)
+            else {
+                continue;
+            };
             while let Some(finished) = sweeps.try_join_next() {
                 running.remove(&finished.expect("a sweep has panicked"));
             }
@@ -110,13 +112,5 @@ impl Collector {
         let period = Duration::from_secs(settings.sweep_seconds.min(settings.retention_seconds / 2).max(1));
         let is_quick = matches!(duty, Duty::Expiry | Duty::Archive | Duty::Merge | Duty::Outputs);
         if is_quick { period.min(QUICK_SWEEP_INTERVAL) } else { period }
-    }
-
-    /// How many coordinators go before this one. `None` if it is leaving.
-    fn rank(&self) -> Option<u32> {
-        let mut members = self.node.membership.members();
-        members.retain(|member| member.state == NodeState::Active);
-        members.sort_by_key(|member| (!member.stable, member.id));
-        members.iter().position(|member| member.id == self.node.id).map(|rank| rank as u32)
     }
 }

@@ -66,6 +66,8 @@ pub struct Commits {
     pub new_names: broadcast::Sender<TableName>,
     /// Likewise the tables and views that each commit has dropped.
     pub drops: broadcast::Sender<Vec<(TableName, holdfast_catalog::Found)>>,
+    /// Likewise each table that was changed, and whose upkeep may be on. The collector tells of it again.
+    pub tended: broadcast::Sender<TableName>,
 }
 
 pub struct Try<'a> {
@@ -257,6 +259,13 @@ impl Commits {
             outgrown: Cache::builder().time_to_idle(FORGET_AFTER).build(),
             new_names: broadcast::Sender::new(NEW_NAMES_KEPT),
             drops: broadcast::Sender::new(NEW_NAMES_KEPT),
+            tended: broadcast::Sender::new(NEW_NAMES_KEPT),
+        }
+    }
+
+    pub fn note_if_tended(&self, intent: &Intent) {
+        if let Some(name) = intent.tended_table() {
+            let _ = self.tended.send(name);
         }
     }
 
@@ -314,6 +323,7 @@ impl Commits {
         if let Some(dropped) = Some(intent.dropped()).filter(|it| verdict == Verdict::Applied && !it.is_empty()) {
             let _ = self.drops.send(dropped);
         }
+        self.note_if_tended(&intent);
         self.cleared.invalidate(&intent.token);
         let is_skipped = verdict == Verdict::Skipped;
         let withdrawn = is_certain && verdict != Verdict::Applied;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_connector::Procedure;
+use holdfast_connector::{Automatic, Procedure};
 use holdfast_protocol::{ErrorCode, trino_bytes, trino_milliseconds};
 
 use super::procedure::match_arguments;
@@ -20,6 +20,9 @@ const RETENTION: Duration = Duration::from_hours(7 * 24);
 impl Execution {
     pub fn resolve(&self) -> Result<Procedure> {
         let (Ident { name, span, .. }, arguments) = (&self.procedure, &self.arguments[..]);
+        if let Some(procedure) = self.automatic()? {
+            return Ok(Procedure::Automatic(procedure));
+        }
         let retention = |given| {
             let parse = |text: &str| trino_milliseconds(text).map(Duration::from_millis);
             Result::Ok(constant(given, "a time such as '7d' or '12h'", parse)?.unwrap_or(RETENTION))
@@ -55,6 +58,24 @@ impl Execution {
                 return Err(SqlError::new(ErrorCode::NotSupported, *span, message));
             }
         })
+    }
+
+    /// `automatic => true` is our own argument. It goes with no other, since the table's properties stand for those.
+    fn automatic(&self) -> Result<Option<Automatic>> {
+        let procedure = match self.procedure.name.as_str() {
+            "optimize" => Automatic::Compaction,
+            "optimize_manifests" => Automatic::MergeManifests,
+            "expire_snapshots" => Automatic::Expiry,
+            _ => return Ok(None),
+        };
+        let is_it = |it: &&ProcedureArgument| it.name.as_ref().is_some_and(|it| it.name == "automatic");
+        match self.arguments.iter().find(is_it).map(|it| &it.value) {
+            None => Ok(None),
+            Some(Expr { kind: ExprKind::Literal(Literal::Boolean(true)), .. }) if self.arguments.len() == 1 => {
+                Ok(Some(procedure))
+            }
+            Some(value) => Err(invalid(value.span, "write automatic => true, and no other argument")),
+        }
     }
 }
 

@@ -25,6 +25,7 @@ pub struct WarehouseSetup {
 impl WarehouseSetup {
     /// `url` is written as for `--catalog`, such as `warehouse:/path`.
     pub fn new(url: &str) -> Result<Self> {
+        let (url, _) = crate::write::upkeep::Switches::split(url)?;
         let root = url.strip_prefix(SCHEME).filter(|root| !root.is_empty());
         let root = root.ok_or_else(|| unsupported(format!("expected {SCHEME}PATH or {SCHEME}s3://BUCKET/PREFIX")))?;
         let root = parse_address(root)?;

@@ -87,7 +87,9 @@ impl Claim {
 
     /// Whether it is the very table that this `DROP` names, where that has hidden it.
     pub(super) fn is_hidden_by(&self, drop: &Intent) -> bool {
-        let is_it = |uuid: &Option<String>| self.uuid.as_ref().zip(uuid.as_ref()).is_some_and(|(a, b)| a.eq_ignore_ascii_case(b));
+        let is_it = |uuid: &Option<String>| {
+            self.uuid.as_ref().zip(uuid.as_ref()).is_some_and(|(a, b)| a.eq_ignore_ascii_case(b))
+        };
         drop.dropped().iter().any(|(_, found)| is_it(&found.uuid))
             && tokens_of(drop).iter().any(|token| has_mark(&self.table, &private_mark(token)))
     }

@@ -41,8 +41,8 @@ pub(crate) use self::garbage::{Garbage, Purge};
 pub(crate) use self::neighbours::Neighbours;
 use self::neighbours::{Asker, unchecked};
 pub(crate) use self::pending::PendingDeletion;
-use self::reachable::{Purpose, Reachable, leads_into, named_by_metadata};
-pub(crate) use self::reachable::{despite_expiry, lists_of};
+use self::reachable::{Purpose, leads_into, named_by_metadata};
+pub(crate) use self::reachable::{Reachable, despite_expiry, lists_of};
 use super::upkeep::LostReferences;
 use super::{Commit, Files, Intent, Settled, Unsettled, Verdict, manifests};
 use crate::iceberg::TableMetadata;
@@ -299,6 +299,15 @@ impl OwnSurvey<'_> {
 
     pub fn reachable(&mut self) -> &mut Reachable {
         &mut self.0.reachable
+    }
+
+    pub fn table(&self) -> Option<&Arc<TableMetadata>> {
+        self.0.table()
+    }
+
+    /// Those of the paths that only another table could still need. A [`PendingDeletion`] may list them, as it asks again.
+    pub async fn unspared(&self, paths: &[String]) -> Vec<String> {
+        self.0.sift_paths(paths).await.paths()
     }
 
     /// Whether all these files stay in any case, so that no other table need be asked.

@@ -11,7 +11,7 @@ use holdfast_protocol::ErrorCode;
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, decoding, internal};
 
-use super::{Garbage, Gate, Subject, Survey};
+use super::{Gate, Subject, Survey};
 use crate::iceberg::TableMetadata;
 use crate::write::{Files, Intent, will_pass};
 
@@ -71,8 +71,8 @@ impl<'a> PendingDeletion<'a> {
     }
 
     /// Returns false if the storage refuses the list. The files cannot wait then.
-    pub async fn record(&self, table: &TableMetadata, garbage: &Garbage) -> Result<bool> {
-        let contents = serde_json::to_vec(&(table, garbage.paths())).map_err(internal)?;
+    pub async fn record(&self, table: &TableMetadata, paths: &[String]) -> Result<bool> {
+        let contents = serde_json::to_vec(&(table, paths)).map_err(internal)?;
         match self.files.put(&self.path, contents.into()).await {
             Err(error) if will_pass(&error) => Err(error),
             put => Ok(put.is_ok()),

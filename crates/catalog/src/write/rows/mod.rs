@@ -9,7 +9,12 @@ mod reads;
 mod source;
 mod validate;
 
-use iceberg::spec::FormatVersion;
+use std::sync::Arc;
+
+use holdfast_iceberg::{Manifest, Metadata};
+use holdfast_tables::error::Result;
+use holdfast_tables::file::EntryId;
+use iceberg::spec::{FormatVersion, ManifestFile};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::commit::RowCommitter;
@@ -24,12 +29,27 @@ pub(crate) struct RowChange {
     /// It decides between position delete files and deletion vectors.
     format_version: FormatVersion,
     /// The snapshot in which the statement finds the rows to change.
-    snapshot: Option<i64>,
+    pub snapshot: Option<i64>,
     reads: Vec<RecordedRead>,
 }
 
 impl RowChange {
     pub fn new(table: &TableMetadata) -> Self {
         Self { format_version: table.format_version(), snapshot: None, reads: Vec::new() }
+    }
+
+    /// Those of a manifest's files from which it may delete rows.
+    pub fn may_change(
+        &self,
+        table: &Arc<Metadata>,
+        listed: &ManifestFile,
+        manifest: &Manifest,
+    ) -> Result<Vec<EntryId>> {
+        let mut found = Vec::new();
+        for read in &self.reads {
+            let kept = manifest.entries.iter().zip(read.scan(table).keep(listed, manifest)?);
+            found.extend(kept.filter(|(_, keep)| *keep).map(|(entry, _)| entry.id));
+        }
+        Ok(found)
     }
 }

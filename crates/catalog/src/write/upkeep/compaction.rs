@@ -10,6 +10,8 @@
 //! | A target lost deletes, as in a rollback | Rows that are live again are left out |
 //! | An equality delete came that would treat the new files otherwise | Deleted rows return, or live ones go |
 //! | A file was added to which an obsolete delete file applies | Its deleted rows return |
+//!
+//! An automatic compaction [gives up only the partitions](partial) that a conflict touches.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -25,7 +27,8 @@ use iceberg::spec::{DataContentType, FormatVersion, ManifestFile, PartitionSpec}
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::selection::Selection;
+use super::partial::{self, GivenUp};
+use super::selection::{Rule, Selection};
 use crate::iceberg::TableMetadata;
 use crate::write::removal::{EMPTIED, Remover};
 use crate::write::rows::{Validator, may_apply};
@@ -35,9 +38,9 @@ use crate::write::{Files, Intent, TableWrite};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Compaction {
     pub(super) format_version: FormatVersion,
-    pub(super) file_size_threshold: u64,
+    file_size_threshold: u64,
     /// The snapshot that was read.
-    snapshot: Option<i64>,
+    pub(super) snapshot: Option<i64>,
     /// Its sequence number, which the new files get.
     pub sequence_number: i64,
     targets: Entries,
@@ -45,6 +48,11 @@ pub(crate) struct Compaction {
     obsolete: Entries,
     /// Whether any target has deletes, so that the new files may have fewer rows.
     has_deletes: bool,
+    #[serde(default)]
+    pub(super) is_automatic: bool,
+    /// For an automatic one, the live writes that must not fail for it. Each try finds them anew.
+    #[serde(skip)]
+    pub(super) rivals: Vec<Intent>,
 }
 
 /// [`EntryId`]s, grouped by their manifests to keep the intent small.
@@ -64,10 +72,27 @@ impl Entries {
 }
 
 impl Compaction {
-    pub(super) fn new(table: &TableMetadata, file_size_threshold: u64) -> Self {
-        let (snapshot, sequence_number, targets, obsolete, has_deletes) = Default::default();
+    pub(super) fn new(
+        table: &TableMetadata,
+        Rule { threshold_bytes: file_size_threshold, is_automatic }: Rule,
+    ) -> Self {
+        let (snapshot, sequence_number, targets, obsolete, has_deletes, rivals) = Default::default();
         let format_version = table.format_version();
-        Self { format_version, file_size_threshold, snapshot, sequence_number, targets, obsolete, has_deletes }
+        Self {
+            format_version,
+            file_size_threshold,
+            snapshot,
+            sequence_number,
+            targets,
+            obsolete,
+            has_deletes,
+            is_automatic,
+            rivals,
+        }
+    }
+
+    pub(super) fn rule(&self) -> Rule {
+        Rule { threshold_bytes: self.file_size_threshold, is_automatic: self.is_automatic }
     }
 
     pub(super) fn record(&mut self, table: &TableMetadata, selection: &Selection) {
@@ -86,23 +111,28 @@ pub struct Compactor<'a> {
     write: &'a TableWrite,
     validator: Validator<'a>,
     replaced: Option<Replaced>,
+    given_up: GivenUp,
 }
 
 /// The files that leave the table, as the snapshot that was read lists them.
-struct Replaced {
-    targets: BTreeMap<EntryId, Target>,
-    obsolete: Vec<Entry>,
+pub(super) struct Replaced {
+    pub targets: BTreeMap<EntryId, Target>,
+    pub obsolete: Vec<Entry>,
     obsolete_index: DeleteIndex,
 }
 
 impl<'a> Compactor<'a> {
     pub fn new(storage: Files<'a>, intent: &'a Intent, write: &'a TableWrite) -> Self {
-        Self { intent, write, validator: Validator::new(storage), replaced: None }
+        Self { intent, write, validator: Validator::new(storage), replaced: None, given_up: GivenUp::default() }
     }
 
-    /// Fails if the compaction conflicts. Otherwise it returns the manifests of `current`, without the replaced files.
+    pub fn partitions_given_up(&self) -> usize {
+        self.given_up.len()
+    }
+
+    /// Returns the manifests of `current`, without the replaced files. `files` are those that [`Self::validate`] has left.
     pub async fn apply(
-        &mut self,
+        &self,
         compaction: &Compaction,
         current: Arc<Metadata>,
         files: &[WrittenFile],
@@ -110,10 +140,7 @@ impl<'a> Compactor<'a> {
         summary: &mut Summary,
     ) -> Result<Vec<ManifestFile>> {
         let (intent, spec) = (self.intent, &self.write.spec);
-        let replaced = self.validate(compaction, &current).await.map_err(|error| match error.code {
-            ErrorCode::SnapshotGone => intent.conflict("had the snapshot that was read expired"),
-            _ => error,
-        })?;
+        let replaced = self.replaced.as_ref().expect("it has been validated");
         let targets = replaced.targets.values().map(|target| &target.entry);
         let [had, has]: [u64; 2] = [targets.clone().map(|it| it.rows).sum(), files.iter().map(|it| it.rows).sum()];
         if has > had || (has < had && !compaction.has_deletes) {
@@ -144,7 +171,26 @@ impl<'a> Compactor<'a> {
         }
     }
 
-    async fn validate(&mut self, compaction: &Compaction, current: &Arc<Metadata>) -> Result<&Replaced> {
+    /// Fails if the compaction conflicts. Otherwise it returns those of its files that can be committed on top of `current`.
+    pub async fn validate(
+        &mut self,
+        compaction: &Compaction,
+        current: &Arc<Metadata>,
+        files: Arc<[WrittenFile]>,
+    ) -> Result<Arc<[WrittenFile]>> {
+        self.settle_conflicts(compaction, current, &files).await.map_err(|error| match error.code {
+            ErrorCode::SnapshotGone => self.intent.conflict("had the snapshot that was read expired"),
+            _ => error,
+        })?;
+        Ok(if self.given_up.is_empty() { files } else { partial::without(&files, &self.given_up).into() })
+    }
+
+    async fn settle_conflicts(
+        &mut self,
+        compaction: &Compaction,
+        current: &Arc<Metadata>,
+        files: &[WrittenFile],
+    ) -> Result<()> {
         if current.iceberg.format_version() != compaction.format_version {
             return Err(self.intent.conflict("got another format version"));
         }
@@ -153,10 +199,15 @@ impl<'a> Compactor<'a> {
             self.replaced = Some(self.look_up(compaction, &read).await?);
         }
         let replaced = self.replaced.as_ref().expect("they have been looked up");
-        match self.find_conflict(compaction, replaced, &read, current).await? {
-            Some(what) => Err(self.intent.conflict(what)),
-            None => Ok(replaced),
-        }
+        let mut conflicts = self.find_conflicts(compaction, replaced, &read, current).await?;
+        let wanted = partial::wanted_by(&compaction.rivals, replaced, &read, &self.validator.reader).await?;
+        conflicts.extend(wanted.into_iter().map(|id| (id, "began to be changed by a statement that goes first")));
+        let Some(&(_, what)) = conflicts.first() else { return Ok(()) };
+        let (replaced, touched) = (self.replaced.as_mut().expect("it was just used"), conflicts.iter().map(|it| it.0));
+        let left = partial::without(files, &self.given_up);
+        let more = compaction.is_automatic.then(|| partial::give_up(self.write, replaced, &left, touched)).flatten();
+        self.given_up.extend(more.ok_or_else(|| self.intent.conflict(what))?);
+        Ok(())
     }
 
     async fn look_up(&self, compaction: &Compaction, read: &Metadata) -> Result<Replaced> {
@@ -174,21 +225,25 @@ impl<'a> Compactor<'a> {
         Ok(Replaced { targets, obsolete, obsolete_index: index.into_index() })
     }
 
-    async fn find_conflict(
+    /// The targets that cannot be replaced any more, each with the reason. It fails at a conflict of the whole.
+    async fn find_conflicts(
         &self,
         compaction: &Compaction,
         replaced: &Replaced,
         read: &Metadata,
         current: &Metadata,
-    ) -> Result<Option<&'static str>> {
+    ) -> Result<Vec<(EntryId, &'static str)>> {
         let data = Difference::between(read, current, Data, &self.validator.reader).await?;
-        if data.removed.iter().flat_map(|it| it.entries()).any(|entry| replaced.targets.contains_key(&entry.id)) {
-            return Ok(Some("had a file to compact removed or rewritten by another writer"));
-        }
+        let removed =
+            data.removed.iter().flat_map(|it| it.entries()).filter(|it| replaced.targets.contains_key(&it.id));
+        let mut conflicts =
+            Vec::from_iter(removed.map(|it| (it.id, "had a file to compact removed or rewritten by another writer")));
         for added in &data.added {
             let spec = current.spec(added.listed)?;
             if added.entries().any(|entry| may_apply(&replaced.obsolete_index, spec, entry)) {
-                return Ok(Some("got back a file that it had earlier"));
+                return Err(self
+                    .intent
+                    .conflict(conflicts.first().map_or("got back a file that it had earlier", |it| it.1)));
             }
         }
 
@@ -217,7 +272,9 @@ impl<'a> Compactor<'a> {
         let may_hit_moved_rows = !keeps_partitions
             && !self.write.spec.is_unpartitioned()
             && deletes.added.iter().any(|it| it.entries().any(|entry| is_of_new_spec(entry, it.listed)));
-        let is_changed = replaced.targets.values().any(|target| may_apply(&changed, &target.spec, &target.entry));
-        Ok((is_changed || may_hit_moved_rows).then_some("had rows of a file to compact changed by another writer"))
+        let hit =
+            replaced.targets.iter().filter(|(_, it)| may_hit_moved_rows || may_apply(&changed, &it.spec, &it.entry));
+        conflicts.extend(hit.map(|(id, _)| (*id, "had rows of a file to compact changed by another writer")));
+        Ok(conflicts)
     }
 }

@@ -36,9 +36,9 @@ impl Deletion {
 }
 
 impl Intent {
-    /// Whether it is an expiry that is only choosing its snapshots. It asks again what is in use before it deletes a file.
-    pub fn is_choosing_snapshots(&self) -> bool {
-        let Operation::Write(write) = &self.operation else { return false };
-        matches!(write.base.history_change(), Some(HistoryChange::Expiry(expiry)) if expiry.in_use.is_none())
+    /// Whether it asks what is in use only to choose what to commit, as a compaction does. An expiry asks again before it
+    /// deletes a file.
+    pub fn is_only_choosing(&self) -> bool {
+        self.is_automatic_compaction() || self.expiry().is_some_and(|(_, expiry)| expiry.in_use.is_none())
     }
 }

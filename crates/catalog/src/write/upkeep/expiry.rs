@@ -15,6 +15,7 @@ use holdfast_tables::error::Result;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::Switches;
 use super::gaps::GAP_TAG;
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update};
 use crate::write::gate::{InUse, LiveWrite};
@@ -32,6 +33,9 @@ pub(crate) struct Expiry {
     #[serde(default)]
     pub(super) location: String,
     pub(super) candidates: Vec<Candidate>,
+    /// For an automatic one, the options of its catalog.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    switches: Option<Switches>,
     /// Each try finds this out anew.
     #[serde(skip)]
     pub(super) in_use: Option<Arc<InUse>>,
@@ -57,7 +61,8 @@ impl Expiry {
     /// `None` if no snapshot is old enough.
     pub(super) fn new(table: &TableMetadata, retention: Duration, retain_last: Option<usize>) -> Option<Self> {
         let location = table.location().to_owned();
-        let mut expiry = Self { retention, retain_last, location, candidates: Vec::new(), in_use: None };
+        let mut expiry =
+            Self { retention, retain_last, location, candidates: Vec::new(), switches: None, in_use: None };
         // This clock only proposes, and may be behind the table's last commit. The commit decides by that of the storage.
         let retained = expiry.retained(table, chrono::Utc::now().timestamp_millis().max(table.last_updated_ms()));
         for snapshot in table.snapshots().filter(|it| !retained.contains(&it.snapshot_id)) {
@@ -66,6 +71,19 @@ impl Expiry {
             expiry.candidates.push(Candidate { id, manifest_list, manifests: snapshot.manifests.clone(), statistics });
         }
         (!expiry.candidates.is_empty()).then_some(expiry)
+    }
+
+    pub(super) fn automatic(table: &TableMetadata, switches: Switches) -> Option<Self> {
+        Some(Self { switches: Some(switches), ..Self::new(table, switches.snapshot_age(table)?, None)? })
+    }
+
+    pub fn is_automatic(&self) -> bool {
+        self.switches.is_some()
+    }
+
+    /// An automatic one heeds its table's properties as they are at the commit. `None` if those have turned it off.
+    pub(super) fn retention_in(&self, table: &TableMetadata) -> Option<Duration> {
+        self.switches.map_or(Some(self.retention), |it| Some(it.snapshot_age(table)?.max(self.retention)))
     }
 
     pub(super) async fn snapshots_to_remove(
@@ -91,7 +109,8 @@ impl Expiry {
     fn retained(&self, table: &TableMetadata, now_ms: i64) -> HashSet<i64> {
         let is_younger =
             |it: &Snapshot, age_ms: u128| i128::from(now_ms) - i128::from(it.timestamp_ms) < age_ms as i128;
-        let young = table.snapshots().filter(|it| is_younger(it, self.retention.as_millis()));
+        let retention_ms = self.retention_in(table).map_or(u64::MAX.into(), |it| it.as_millis());
+        let young = table.snapshots().filter(|it| is_younger(it, retention_ms));
         let mut retained: HashSet<_> = young.map(|it| it.snapshot_id).collect();
         let receipts = table.references().filter(|(name, _)| is_private(name)).map(|(_, it)| it.snapshot_id);
         let is_recent = |id: &i64| table.snapshot_by_id(*id).is_some_and(|it| is_younger(it, RECEIPT_LIFE.as_millis()));

@@ -2,11 +2,12 @@
 //!
 //! All but one are writes like any other, with the same intent, receipt and commit. `selection` chooses the files of a
 //! compaction, `source` gives their rows to its query, and `compaction` swaps them at the commit. `expiry` and `rollback`
-//! change only metadata.
+//! change only metadata. `automatic` has what differs when the cluster's own jobs run them.
 //!
 //! Two of them delete files, which no commit can undo. `purge` deletes what only expired snapshots had, and `orphans` what
 //! no snapshot has. Both only propose files to [the gate](super::gate).
 
+mod automatic;
 mod compaction;
 mod deletion;
 mod expiry;
@@ -14,6 +15,7 @@ mod gaps;
 mod lost_references;
 mod orphans;
 pub(crate) mod outdated;
+mod partial;
 mod purge;
 mod rollback;
 mod selection;
@@ -21,15 +23,18 @@ mod source;
 
 use std::time::Duration;
 
-use holdfast_connector::Procedure;
+use holdfast_connector::{Automatic, Procedure};
 use holdfast_tables::error::{Result, unsupported};
 use serde::{Deserialize, Serialize};
 
+pub use self::automatic::Assessment;
+pub(crate) use self::automatic::{AUTO_EXPIRY, AUTO_UPKEEP, Switches};
 pub(super) use self::compaction::{Compaction, Compactor};
 pub use self::deletion::Deletion;
 use self::expiry::Expiry;
 pub(super) use self::lost_references::LostReferences;
 pub(crate) use self::orphans::OrphanRemoval;
+use self::selection::Rule;
 use super::gate::allows_deletion;
 use super::layout::Rows;
 use super::plan::Planner;
@@ -66,10 +71,25 @@ impl Planner<'_> {
         let grant = || self.metastore.grant(&intent.schema, &intent.name, table.location());
         let (upkeep, rows) = match procedure {
             Procedure::Optimize { file_size_threshold } => {
-                (Upkeep::Compaction(Compaction::new(table, file_size_threshold)), Rows::Copied)
+                let rule = Rule { threshold_bytes: file_size_threshold, is_automatic: false };
+                (Upkeep::Compaction(Compaction::new(table, rule)), Rows::Copied)
             }
-            Procedure::OptimizeManifests if table.current_snapshot().is_none() => return Ok(Operation::Nothing),
-            Procedure::OptimizeManifests => (Upkeep::MergeManifests, Rows::None),
+            Procedure::Automatic(procedure) if !self.switches.allow(procedure, table) => return Ok(Operation::Nothing),
+            Procedure::Automatic(Automatic::Compaction) => {
+                (Upkeep::Compaction(Compaction::new(table, Rule::automatic(table))), Rows::Copied)
+            }
+            Procedure::Automatic(Automatic::Expiry) => match Expiry::automatic(table, self.switches) {
+                Some(expiry) => of_history(HistoryChange::Expiry(expiry)),
+                None => return Ok(Operation::Nothing),
+            },
+            Procedure::OptimizeManifests | Procedure::Automatic(Automatic::MergeManifests)
+                if table.current_snapshot().is_none() =>
+            {
+                return Ok(Operation::Nothing);
+            }
+            Procedure::OptimizeManifests | Procedure::Automatic(Automatic::MergeManifests) => {
+                (Upkeep::MergeManifests, Rows::None)
+            }
             Procedure::ExpireSnapshots { retention, is_default, retain_last } => {
                 let of_table = table.property(MAX_SNAPSHOT_AGE).and_then(|ms| ms.parse().ok()).filter(|_| is_default);
                 let retention = retention.max(Duration::from_millis(of_table.unwrap_or(0)));
@@ -135,6 +155,9 @@ impl Base {
         let time = Update::SetTime { timestamp_ms: now_ms.max(table.last_updated_ms() + 1) };
         let remove = |snapshot_ids| Update::RemoveSnapshots { snapshot_ids };
         Ok(match change {
+            HistoryChange::Expiry(expiry) if expiry.retention_in(table).is_none() => {
+                return Err(intent.conflict("had its automatic expiry turned off"));
+            }
             HistoryChange::Expiry(expiry) => match expiry.snapshots_to_remove(files, table, now_ms).await? {
                 ids if is_for_rest => {
                     let tag = gaps::mark_gap(&table.updated(&[remove(ids.clone())], None)?);

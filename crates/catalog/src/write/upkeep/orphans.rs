@@ -160,7 +160,8 @@ impl Catalog {
         }
         let survey = self.gate(commit).complete(survey).await?;
         // With vended credentials, a dropped table waits under a private name, and keeps its files like any other.
-        let is_of_dropped = |file: &Address| survey.claims().iter().any(|it| it.is_hidden() && it.has(&FileId::of(file)));
+        let is_of_dropped =
+            |file: &Address| survey.claims().iter().any(|it| it.is_hidden() && it.has(&FileId::of(file)));
         if let Some(file) = foreign.iter().find(|file| !is_of_dropped(file)) {
             return Err(shared(intent, &format!("another table, which has {file}")));
         }

@@ -24,6 +24,8 @@ use crate::write::{Files, Intent, Operation, latest_writes, manifests, will_pass
 pub(crate) const COLLECTS_METADATA: &str = "holdfast.collects-metadata";
 /// Each version repeats all snapshots, so a day of a very busy table's versions could fill a disk.
 const MOST_BYTES_KEPT: u64 = 4 << 30;
+/// The same for a table whose upkeep is turned on.
+const MOST_BYTES_KEPT_WITH_UPKEEP: u64 = 256 << 20;
 /// Asking every other table is worth it once the files that are due are this share of those that wait.
 const WAITING_PER_DUE: usize = 10;
 
@@ -76,18 +78,34 @@ impl Catalog {
             Err(error) if error.code == ErrorCode::CommitConflict => return Ok(None),
             loaded => loaded?.0,
         };
-        let is_ours = !self.writable(&intent.catalog)?.has_other_writers() || is_left_to_collector(&table);
+        let has_upkeep = self.upkeep.is_on(&table);
+        let most_bytes = if has_upkeep { MOST_BYTES_KEPT_WITH_UPKEEP } else { MOST_BYTES_KEPT };
+        let is_ours =
+            has_upkeep || !self.writable(&intent.catalog)?.has_other_writers() || is_left_to_collector(&table);
         let is_wanted = table.property(DELETES_OLD_METADATA).is_none_or(|it| it.eq_ignore_ascii_case("true"));
         if !is_ours || !is_wanted || !allows_deletion(&table) {
             return Ok(None);
         }
-        let Outdated { due, waiting, bytes } =
-            Outdated::find(files, &table, removal.retention, MOST_BYTES_KEPT).await?;
+        let Outdated { due, waiting, bytes } = Outdated::find(files, &table, removal.retention, most_bytes).await?;
         if due.len() > waiting / WAITING_PER_DUE {
             self.gate(queries).sift_metadata(files, table, due).await?.delete(files.storage).await?;
         }
         // Twice as many versions take up to four times the room, since each repeats all snapshots.
-        Ok((waiting > 0).then_some(if bytes < MOST_BYTES_KEPT / 4 { waiting } else { waiting / WAITING_PER_DUE }))
+        Ok((waiting > 0).then_some(if bytes < most_bytes / 4 { waiting } else { waiting / WAITING_PER_DUE }))
+    }
+
+    /// A version that has not been current for a snapshot's `age` leads to files that are gone, so no backup can use it.
+    pub(in crate::write) async fn collect_metadata_after_expiry(
+        &self,
+        expiry: &Intent,
+        age: Duration,
+        queries: &dyn Queries,
+    ) {
+        if let Some((_, intent)) = expiry.metadata_collection(age)
+            && let Err(error) = Box::pin(self.collect_metadata(&intent, queries)).await
+        {
+            tracing::warn!(%error, target = %intent, "outdated metadata files are kept");
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use holdfast_iceberg::ListSource;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_tables::error::{Result, internal};
+use holdfast_tables::error::{Result, internal, unsupported};
 use itertools::Itertools;
 
 use super::expiry::{Candidate, Expiry};
@@ -19,8 +19,10 @@ use super::lost_references::LostReferences;
 use super::{HistoryChange, Upkeep, check_owns_files};
 use crate::Catalog;
 use crate::iceberg::TableMetadata;
-use crate::write::gate::{Gate, PendingDeletion, Subject, check_disks, despite_expiry, placeholders};
-use crate::write::{Base, Commit, Intent, Operation, Settled, TableWrite, Unsettled, Verdict, Whereabouts, will_pass};
+use crate::write::gate::{Gate, PendingDeletion, Reachable, Subject, check_disks, despite_expiry, placeholders};
+use crate::write::{
+    Base, Commit, Files, Intent, Operation, Settled, TableWrite, Unsettled, Verdict, Whereabouts, will_pass,
+};
 
 /// Of commits that give lost references back. Each may lose a race with another writer.
 const MOST_RESTORATIONS: usize = 8;
@@ -124,11 +126,19 @@ impl Catalog {
             && !intent.is_in(&table)
         {
             let table = Arc::<TableMetadata>::from(table);
-            self.gate(commit).check_neighbours(write.files(storage), table.clone()).await?;
+            if !self.leaves_check_to_collector(intent, expiry) {
+                self.gate(commit).check_neighbours(write.files(storage), table.clone()).await?;
+            }
             write.files(storage).check_deletable(&table).await?;
             check_disks(write.files(storage), &table, expiry.candidates.iter().map(Candidate::list).collect()).await?;
         }
         Ok(())
+    }
+
+    /// Only the collector's check of the other tables decides what is deleted. The earlier ones tell a user of an obstacle, and
+    /// cost a load of every table, so a job does without them.
+    fn leaves_check_to_collector(&self, intent: &Intent, expiry: &Expiry) -> bool {
+        expiry.is_automatic() && self.deletion_delay(intent).is_some_and(|it| !it.is_zero())
     }
 
     async fn purge_expired(&self, commit: &Commit<'_>, write: &TableWrite, expiry: &Expiry) -> Result<usize> {
@@ -138,7 +148,18 @@ impl Catalog {
             true => PendingDeletion::of_expiries(files, &expiry.location).await?,
             false => Vec::new(),
         };
-        let own = self.gate(commit).survey_own(intent, files, self.load_with_references(intent, write)).await?;
+        let mut own = self.gate(commit).survey_own(intent, files, self.load_with_references(intent, write)).await?;
+        let table = &own.table().cloned().ok_or_else(|| internal("a live table has metadata"))?;
+        let expired = expiry.candidates.iter().filter(|it| table.snapshot_by_id(it.id).is_none()).collect_vec();
+        let pending = PendingDeletion::of(intent, files, &expiry.location);
+        if self.leaves_check_to_collector(intent, expiry) {
+            let (in_order, damage) = freed_by(&expired, files, table, own.reachable()).await?;
+            let paths = own.unspared(&in_order.concat()).await;
+            return match paths.is_empty() || pending.record(table, &paths).await? {
+                true => damage.map_or(Ok(0), Err),
+                false => Err(unsupported("the table's storage has refused the list of the files that wait")),
+            };
+        }
         // Every table could be read before the commit, so a denial is likely to pass.
         let mut survey = self.gate(commit).complete(own).await.map_err(|error| match error.code {
             ErrorCode::PermissionDenied if commit.lasted < LONGEST_DENIAL => {
@@ -146,21 +167,11 @@ impl Catalog {
             }
             _ => error,
         })?;
-        let is_removed = |id| survey.table().is_some_and(|table| table.snapshot_by_id(id).is_none());
-        let expired = expiry.candidates.iter().filter(|it| is_removed(it.id)).collect_vec();
-        let lists = expired.iter().map(|it| it.list()).collect_vec();
-        let statistics = expired.iter().flat_map(|it| it.statistics.clone()).collect_vec();
-        let table = &survey.table().cloned().ok_or_else(|| internal("a live table has metadata"))?;
-        check_disks(files, table, lists.clone()).await?;
-        let beyond = survey.reachable().beyond(files, lists.clone()).await?;
-        let lists = lists.iter().filter_map(ListSource::file).map(str::to_owned).collect();
-        let in_order = [beyond.contents, beyond.manifests, statistics, lists];
+        let (in_order, damage) = freed_by(&expired, files, table, survey.reachable()).await?;
         if self.deletion_delay(intent).is_some_and(|it| !it.is_zero()) && !expiry.location.is_empty() {
             let garbage = survey.sift_paths(&in_order.concat()).await;
-            if garbage.is_empty()
-                || PendingDeletion::of(intent, files, &expiry.location).record(table, &garbage).await?
-            {
-                return beyond.damage.map_or(Ok(0), Err);
+            if garbage.is_empty() || pending.record(table, &garbage.paths()).await? {
+                return damage.map_or(Ok(0), Err);
             }
         }
         let (placeholders, mut count) = (placeholders(files, table, &intent.token).await, 0);
@@ -175,7 +186,7 @@ impl Catalog {
             count += pending.finish_by(&survey).await?;
         }
         join_all(placeholders.iter().map(|file| files.remove(file))).await;
-        beyond.damage.map_or(Ok(count), Err)
+        damage.map_or(Ok(count), Err)
     }
 
     /// Deletes the files that an expiry has left waiting.
@@ -243,4 +254,20 @@ impl Catalog {
         }
         Ok(table)
     }
+}
+
+/// The files of these expired snapshots that `needed` does not lead to, in the order of their deletion. The error is that of a
+/// damaged list or manifest, whose files are missing from them.
+async fn freed_by(
+    expired: &[&Candidate],
+    files: Files<'_>,
+    table: &TableMetadata,
+    needed: &Reachable,
+) -> Result<([Vec<String>; 4], Option<QueryError>)> {
+    let lists = expired.iter().map(|it| it.list()).collect_vec();
+    let statistics = expired.iter().flat_map(|it| it.statistics.clone()).collect_vec();
+    check_disks(files, table, lists.clone()).await?;
+    let beyond = needed.beyond(files, lists.clone()).await?;
+    let lists = lists.iter().filter_map(ListSource::file).map(str::to_owned).collect();
+    Ok(([beyond.contents, beyond.manifests, statistics, lists], beyond.damage))
 }

@@ -1,4 +1,4 @@
-//! Chooses the files that a compaction replaces, by Trino's rule.
+//! Chooses the files that a compaction replaces, by Trino's rule. An automatic one takes [only some of those](tiers).
 //!
 //! A data file is a candidate if it is small or has deletes. A partition's candidates are rewritten, unless there is just
 //! one and rewriting it would change nothing. A delete file is removed if it applies to no data file that stays.
@@ -16,13 +16,40 @@ use holdfast_tables::schema::schema_of;
 use iceberg::spec::{ManifestContentType, PartitionSpec};
 use itertools::Itertools;
 
+use super::automatic::tiers::{self, Budget};
+use crate::iceberg::TableMetadata;
+use crate::write::layout::FILE_BYTES;
 use crate::write::transition::has_grown_row;
+
+#[derive(Clone, Copy)]
+pub struct Rule {
+    /// A file is small if it is under this.
+    pub threshold_bytes: u64,
+    pub is_automatic: bool,
+}
+
+impl Rule {
+    /// A compaction writes files of a quarter of the target size or more, which the next must not take for small.
+    pub fn automatic(table: &TableMetadata) -> Self {
+        let target_bytes = table.property(FILE_BYTES.0).and_then(|it| it.parse().ok()).unwrap_or(FILE_BYTES.1);
+        Self { threshold_bytes: target_bytes / 16 * 3, is_automatic: true }
+    }
+}
 
 pub struct Selection {
     /// The files to rewrite, by partition. Within each the oldest comes first, so that rows stay in their order of arrival.
     pub partitions: Vec<Vec<Chosen>>,
     /// The delete files that will apply to nothing.
     pub obsolete: Vec<EntryId>,
+    /// For an automatic one: whether a file has so many deleted rows that it is worth a compaction by itself.
+    pub has_wasteful_file: bool,
+}
+
+impl Selection {
+    /// Of data files and delete files, if each partition's make one.
+    pub fn files_saved(&self) -> usize {
+        self.partitions.iter().map(|files| files.len() - 1).sum::<usize>() + self.obsolete.len()
+    }
 }
 
 pub struct Chosen {
@@ -38,7 +65,7 @@ pub async fn select(
     table: &Arc<Metadata>,
     reader: &Manifests,
     allowed: Option<&HashSet<EntryId>>,
-    threshold_bytes: u64,
+    Rule { threshold_bytes, is_automatic }: Rule,
 ) -> Result<Selection> {
     let (deletes, mut needs) = read_deletes(table, reader).await?;
     let pruner = Pruner::new(&schema_of([]), []);
@@ -74,8 +101,25 @@ pub async fn select(
         let has_other_schema = written_under.map(|id| id != table.schema.schema_id());
         has_grown_row && has_other_schema.unwrap_or(columns != leaves)
     };
-    let mut partitions = Vec::<Vec<Chosen>>::new();
+    let deleted_rows = deleted_rows_by_path(&needs.entries);
+    let weigh = |(spec, entry): &(&PartitionSpec, Entry)| tiers::File {
+        bytes: entry.size,
+        rows: entry.rows,
+        delete_files: scan.deletes.applying_to(spec, entry).iter().flatten().map(|it| it.files().len() as u64).sum(),
+        deleted_rows: deleted_rows.get(&entry.path).copied().unwrap_or(0),
+    };
+    let (mut partitions, mut budget, mut has_wasteful_file) = (Vec::<Vec<Chosen>>::new(), Budget::new(), false);
     for mut files in candidates.into_values() {
+        if is_automatic {
+            files.sort_by_key(|(_, entry)| (entry.size, entry.id));
+            let weighed = files.iter().map(weigh).collect_vec();
+            has_wasteful_file |= weighed.iter().any(tiers::File::is_wasteful);
+            let mut verdicts = budget.choose(&weighed, threshold_bytes).into_iter();
+            files.extract_if(.., |_| verdicts.next() != Some(true)).for_each(|(spec, entry)| needs.keep(spec, &entry));
+            if files.is_empty() {
+                continue;
+            }
+        }
         if let [(spec, only)] = &files[..]
             && spec.spec_id() == current.spec_id()
             && !has_deletes(spec, only)
@@ -93,7 +137,12 @@ pub async fn select(
         partitions.push(files.into_iter().map(choose).try_collect()?);
     }
     partitions.sort_by_key(|files| (files[0].sequence, files[0].id));
-    Ok(Selection { partitions, obsolete: needs.obsolete(table) })
+    Ok(Selection { partitions, obsolete: needs.obsolete(table), has_wasteful_file })
+}
+
+/// How many rows these delete files take from each data file, as far as they speak of one alone.
+pub fn deleted_rows_by_path(deletes: &[Entry]) -> HashMap<String, u64> {
+    deletes.iter().filter_map(|it| Some((it.only_data_file()?.to_owned(), it.rows))).into_grouping_map().sum()
 }
 
 async fn read_deletes(table: &Metadata, reader: &Manifests) -> Result<(DeleteIndex, Needs)> {

@@ -49,8 +49,9 @@ impl Plan {
             Some(read) => Some(files_of(read).await?),
             None => Some(HashSet::new()),
         };
-        let selection = select(table, reader, allowed.as_ref(), compaction.file_size_threshold).await?;
-        let has_rows_to_erase = table.listed.iter().any(|it| may_show_deleted_rows(&table.iceberg, it));
+        let selection = select(table, reader, allowed.as_ref(), compaction.rule()).await?;
+        let has_rows_to_erase =
+            !compaction.is_automatic && table.listed.iter().any(|it| may_show_deleted_rows(&table.iceberg, it));
         if selection.partitions.is_empty() && selection.obsolete.is_empty() && !has_rows_to_erase {
             (self.intent.operation, self.layout) = (Operation::Nothing, None);
             return Ok(None);

@@ -20,9 +20,8 @@ impl Submissions {
         let query = &request.query;
         let status = |log: &_, live| Status::new(&request.user, log, None, live, &self.node.settings.prices);
         // A cancel that finds nothing in the ledger must find this instead, for as long as the acceptance is under way.
-        let listed = self.node.being_planned.list(query, Some(&request.user.name));
-        let Planned { mut record, mut log, forecasts, room, result_key, .. } =
-            self.plan_and_hold(request, &listed).await?;
+        let (listed, Planned { mut record, mut log, forecasts, room, result_key, .. }) =
+            self.plan_beside_jobs(request).await?;
         if let Some(change) = &log.acceptance.change
             && let Some(intent) = leftovers::expect(&self.node, query, change).await?
         {

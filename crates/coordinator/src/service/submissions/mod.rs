@@ -8,6 +8,7 @@ mod deferred;
 mod forestall;
 mod forward;
 mod in_doubt;
+mod jobs;
 mod overtaken;
 mod plan;
 mod submission;

@@ -27,6 +27,7 @@ impl Submissions {
         query: QueryId,
         submission: Submission,
     ) -> Result<Submitted, QueryError> {
+        super::jobs::check_id_of_client(&query)?;
         self.submit_as(sender, query, submission, IdSource::Client).await
     }
 

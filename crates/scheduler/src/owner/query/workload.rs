@@ -4,7 +4,7 @@
 //! shape have needed, and what its own attempts use. Only CPU time and bytes count, never time spent waiting, which
 //! would count against a query just when the fleet is busy.
 
-use holdfast_protocol::{Acceptance, Class, Lane, StageId, Standing, TaskMetrics};
+use holdfast_protocol::{Acceptance, JOB_USER, Lane, StageId, Standing, TaskMetrics};
 
 use super::graph::{Graph, StageState};
 use crate::owner::Shared;
@@ -18,7 +18,8 @@ const MISSED_BYTES_PER_US: u64 = 50;
 #[derive(Debug)]
 pub(super) struct Workload {
     shape: Shape,
-    class: Class,
+    /// The lane that it has unless it is long.
+    short_lane: Lane,
     /// By stage.
     stages: Vec<Seen>,
     measured: Need,
@@ -46,14 +47,15 @@ struct Estimate {
 
 impl Workload {
     pub fn new(acceptance: &Acceptance) -> Self {
+        let short_lane = if acceptance.context.user == JOB_USER { Lane::Long } else { acceptance.context.class.into() };
         Self {
             shape: Shape::of(acceptance),
-            class: acceptance.context.class,
+            short_lane,
             stages: Vec::new(),
             measured: Need { scan_bytes: acceptance.scan_bytes, ..Need::default() },
             expected: Need::default(),
             foreseen_done_us: 0,
-            lane: acceptance.context.class.into(),
+            lane: short_lane,
             served_us: 0,
         }
     }
@@ -116,7 +118,7 @@ impl Workload {
         let done_us = graph.stages().iter().map(|stage| stage.tally().profile().metrics.work_us()).sum();
         self.foreseen_done_us = usual.work_us.min(done_us);
         let long_after_us = shared.settings.long_after.as_micros() as u64;
-        let lane = if self.expected.alone_us > long_after_us { Lane::Long } else { self.class.into() };
+        let lane = if self.expected.alone_us > long_after_us { Lane::Long } else { self.short_lane };
         // It may never end, and fifty more like it should not each have to prove the same.
         if usual.alone_us <= long_after_us && self.longest_attempt_us() > long_after_us {
             shared.history.set(self.shape, self.measured);

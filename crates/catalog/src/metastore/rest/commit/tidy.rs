@@ -330,7 +330,7 @@ impl Tidier<'_> {
         let garbage = if purge.is_some() && !waits { unnamed } else { named.and(unnamed) };
         let pending = pending.filter(|_| !garbage.is_empty());
         if let Some(pending) = &pending {
-            waits &= pending.record(&found.parse()?, &garbage).await?;
+            waits &= pending.record(&found.parse()?, &garbage.paths()).await?;
         }
         purge.take_if(|_| waits);
         let dropped = self.ask(requests::drop(kind, place, purge)).await;
