@@ -23,6 +23,7 @@ from . import (
     soak,
     suites,
     targets,
+    upkeep,
     wide_shuffle,
     write,
 )
@@ -59,6 +60,7 @@ MODULES = (
     hit,
     merge,
     commits,
+    upkeep,
     soak,
     write,
     sick,

@@ -69,6 +69,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Altering tables](altering-tables.md)
 - [Many commits to one table](many-commits.md)
 - [Compaction, expiry, orphan files and rollback](upkeep.md)
+- [Upkeep that runs by itself, as jobs](automatic-upkeep.md)
 - [One gate for every deletion of a table's file](deletion-gate.md)
 - [Files wait before they are deleted](delayed-deletion.md)
 - [What a REST catalog forgets, the table's folder must remember](tombstones-of-tables.md)

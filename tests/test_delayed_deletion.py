@@ -2,12 +2,13 @@
 
 import contextlib
 import itertools
+import os
 import random
 import time
 
 import pytest
 
-from harness import wait_until
+from harness import Client, QueryFailed, wait_until
 from harness.system.files import matches
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from harness.workloads.shared_files import files_below, import_files, needed_files, on_disk
@@ -211,3 +212,40 @@ def test_random_deleters_and_late_importers_while_coordinators_die_and_lookups_f
         assert not missing(needed())
         assert missing(freed) == freed
         replace_coordinator(**NO_SWEEPS)
+
+
+def test_with_vended_credentials_a_dropped_importer_keeps_no_file_from_being_erased(start):
+    lake = start("?vended-credentials=true")
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+    [file] = on_disk(lake.table().location()).rglob("*.parquet")
+    import_files(create(lake, "u"), lake.table())
+    lake.direct("DROP TABLE u", "TRUNCATE TABLE t", f"ALTER TABLE t {EXPIRE}")
+    assert not file.exists()
+
+
+@pytest.mark.parametrize("option", ["", "?vended-credentials=true"])
+def test_orphans_go_from_the_folder_of_a_dropped_table_whose_own_files_wait(start, option):
+    lake = start(option)
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+    waiting = files_below(folder := on_disk(location := lake.table().location()))
+    lake.direct("DROP TABLE t")
+    wait_for_sweeps(lake)
+    create(lake, "u", location=location)
+    (orphan := folder / "data/orphan.parquet").touch()
+    for file in {*waiting, orphan}:
+        os.utime(file, (time.time() - 8 * 86_400,) * 2)
+    lake.direct(f"ALTER TABLE u {ORPHANS}")
+    assert missing({*waiting, orphan}) == {orphan}
+
+
+def test_a_write_under_an_expired_id_leaves_no_ticket(start):
+    lake = start(retention_seconds=2)
+    query = lake.submit("CREATE TABLE t AS SELECT 1 AS n")
+    assert lake.ending(query) == "complete"
+    wait_until(lambda: lake.client.request("GET", f"/v1/queries/{query}").status == 410, "the write to expire")
+    lake.cluster.coordinators[0].kill()
+    client = Client([lake.cluster.add_coordinator().url])
+    with pytest.raises(QueryFailed, match="has expired"):
+        client.submit("INSERT INTO t VALUES 2", id=query, catalog="lake", schema=lake.schema)
+    wait_until(lambda: not matches(lake.cluster.folder / "store", "writes/*/*"), "its note to go")
+    assert not matches(on_disk(lake.table().location()), "**/_pending-*")

@@ -1,5 +1,5 @@
 # With vended credentials, a table that was dropped within the hour keeps the files that it had imported from being erased
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** an independent test of [the deletion delay](../delayed-deletion.md).
 
@@ -8,9 +8,7 @@ Kind: promise. State: open.
 **Cause.** It takes `vended-credentials=true`, under which a dropped table waits in a private namespace. The gate counts a hidden table, since a query may still read it or another cluster may put it back.
 Its own deletion later passes over files outside its folder.
 
-**Fix.** Not made. To pass over hidden tables would [lose files](writes-hidden-table-comes-back.md) more often, and to wait for them would stop expiries for the hour. The coordinator could tell those of its own
-ended `DROP`s by their verdicts, once no query reads them.
+**Fix.** A hidden table that has only imported the files does not count once a `DROP` of this cluster, which names its UUID and has made its private name, is `complete`, and no query reads it.
+The ledger keeps that verdict for as long as the table waits. Other hidden tables count as before, since they [may come back](writes-hidden-table-comes-back.md).
 
-**Workaround.** Expire only after the importer's delay, or run `remove_orphan_files` then.
-
-**Test.** `tests/known_issues/test_files.py::test_with_vended_credentials_a_dropped_importer_keeps_no_file_from_being_erased`
+**Test.** `tests/test_delayed_deletion.py::test_with_vended_credentials_a_dropped_importer_keeps_no_file_from_being_erased`

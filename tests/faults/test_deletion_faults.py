@@ -160,3 +160,41 @@ def test_a_successor_commits_no_expiry_whose_check_fails(tmp_path, iceberg_rest,
             late.forward()
             kept = {on_disk(path) for (path,) in lake.direct(f'SELECT manifest_list FROM {schema}."t$snapshots"')}
             assert len(files) == 2 and files <= kept and not missing(files)
+
+
+def test_a_successor_goes_on_with_an_expirys_check_where_its_predecessor_was_lost(new_cluster, services, s3):
+    """The check reads the 40 manifest lists of another table, and the first owner gets only 30."""
+    source, list_of_other = s3.new_url(), r"^GET \S+/other-\S+/snap-"
+    with new_cluster(None, env=s3.env, coordinator={"catalog": f"w=warehouse:{source}"}).start(1, 1) as writer:
+        for sql in ["CREATE TABLE other AS SELECT 0 n", *["INSERT INTO other VALUES 1"] * 39]:
+            writer.client().query(sql, catalog="w", schema="default")
+    is_lost, has_checkpoint, reads, checkpoints = threading.Event(), threading.Event(), [], []
+
+    def read_for_successor(request):
+        reads.append(request)
+        has_checkpoint.wait(60)
+        return request.forward()
+
+    with Gateway(s3.endpoint) as gateway:
+        catalogs = [f"w=warehouse:{s3.new_url()}", f"folder={source}/default"]
+        options = services | {"env": s3.env | {"AWS_ENDPOINT_URL": gateway.url}}
+        cluster = new_cluster(None, **options, coordinator={"catalog": catalogs}).start(1, 1)
+        for sql in ("CREATE TABLE t AS SELECT 1 n", "DELETE FROM t"):
+            cluster.client().query(sql, catalog="w", schema="default")
+        stuck = []
+        gateway.on(list_of_other, lambda it: stuck.append(it) or (is_lost.wait(120) and None), ALWAYS)
+        gateway.on(list_of_other, lambda it: it.forward(), 30)
+        gateway.on(r"^GET \S+/self-contained-manifests", lambda it: checkpoints.append(it) or it.forward(), ALWAYS)
+        query = cluster.client().submit(f"ALTER TABLE w.default.t {EXPIRE}")["id"]
+        wait_until(lambda: len(stuck) >= 10, "the check to get stuck")
+        checkpoints.clear()
+        wait_until(lambda: len(checkpoints) >= 3, "a whole checkpoint")
+        cluster.coordinators[0].kill()
+        is_lost.set()
+        gateway.on(list_of_other, read_for_successor, ALWAYS)
+        checkpoints.clear()
+        client = Client([cluster.add_coordinator().url])
+        wait_until(lambda: len(checkpoints) >= 2, "the successor to read the checkpoint")
+        has_checkpoint.set()
+        assert client.wait_ended(query)["state"] == "complete"
+        assert 10 <= len(reads) <= 27

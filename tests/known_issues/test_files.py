@@ -165,15 +165,3 @@ def test_a_twin_that_another_cluster_hides_and_puts_back_has_its_files(tmp_path,
         assert lake.run("DROP TABLE t") == "complete"
         lake.wait_until_tidy()
     assert not missing(files)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-dropped-importer-keeps-files.md")
-def test_with_vended_credentials_a_dropped_importer_keeps_no_file_from_being_erased(tmp_path, iceberg_rest):
-    iceberg_rest.clear()
-    with scene(), lake_cluster(tmp_path, iceberg_rest.url + "?vended-credentials=true") as own:
-        lake = Lake(*own, iceberg_rest.pyiceberg())
-        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
-        [file] = on_disk(lake.table().location()).rglob("*.parquet")
-        import_files(create(lake, "u"), lake.table())
-        lake.direct("DROP TABLE u", "TRUNCATE TABLE t", f"ALTER TABLE t {EXPIRE}")
-    assert not file.exists()

@@ -150,9 +150,8 @@ impl Leftovers {
                 });
             }
             Found::Nothing if SystemTime::from(note.last_modified) >= stray_before => return Ok(None),
-            Found::Expired { .. } => {}
-            // It was never accepted.
-            Found::Nothing | Found::Query(_) => {
+            // It was never accepted, or has ended long ago. An expired id does not tell which.
+            Found::Expired { .. } | Found::Nothing | Found::Query(_) => {
                 let _room = self.schema_room.take(note.size as usize).await;
                 if let Ok(intent) = self.read(note).await
                     && let Some(catalog) = node.catalogs.get(&intent.catalog)

@@ -69,17 +69,18 @@ fn is_first(node: &NodeContext) -> bool {
     node.membership.rank() == Some(0)
 }
 
-/// The tables for this coordinator to watch, and how long it took to find them. One source that fails hides no other's.
+/// Once this coordinator is the first: all tables to watch, and how long it took to find them. A source that fails hides no other's.
 async fn search(node: Arc<NodeContext>, after: Duration) -> (Vec<TableName>, Duration) {
     sleep(after).await;
-    let (began, mut names) = (Instant::now(), Vec::new());
-    if is_first(&node) {
-        let subjects = node.ledger.job_subjects().await.unwrap_or_default();
-        names.extend(subjects.iter().filter_map(|it| decode(it)).filter(|it| node.catalogs.get(&it.catalog).is_some()));
-        for (name, catalog) in node.catalogs.iter().filter(|(_, catalog)| catalog.tends_all_tables()) {
-            if let Err(error) = list(name, catalog, &mut names).await {
-                tracing::warn!(%error, catalog = name, "not all tables could be listed for their upkeep");
-            }
+    while !is_first(&node) {
+        sleep(PERIOD).await;
+    }
+    let (began, subjects) = (Instant::now(), node.ledger.job_subjects().await.unwrap_or_default());
+    let mut names = Vec::from_iter(subjects.iter().filter_map(|it| decode(it)));
+    names.retain(|it| node.catalogs.get(&it.catalog).is_some());
+    for (name, catalog) in node.catalogs.iter().filter(|(_, catalog)| catalog.tends_all_tables()) {
+        if let Err(error) = list(name, catalog, &mut names).await {
+            tracing::warn!(%error, catalog = name, "not all tables could be listed for their upkeep");
         }
     }
     (names, began.elapsed())
