@@ -76,6 +76,7 @@ def run_upkeep(options: Options) -> bool:
             while len(fed.seconds) < options.commits:
                 figures = _feed(options, fleet, fed, warehouse)
                 windows[len(fed.seconds)] = figures
+                print(len(fed.seconds), *(f"{it:.1f}" for it in figures))
             is_right = fed.is_right()
     rows = [[commits, *(f"{it:.1f}" for it in figures)] for commits, figures in windows.items()]
     publish(options.out, [table(["commits", *FIGURES], rows)], {"windows": windows, "is_right": is_right})

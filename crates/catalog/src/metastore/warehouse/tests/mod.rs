@@ -27,6 +27,10 @@ impl crate::Queries for NoQueries {
         Ok(Vec::new())
     }
 
+    async fn completed_drops(&self) -> Result<Vec<Intent>> {
+        Ok(Vec::new())
+    }
+
     async fn in_use(&self, _: &Intent) -> Result<crate::InUse> {
         Ok(Default::default())
     }
