@@ -147,7 +147,14 @@ impl Assembler {
             true => plan,
             false => FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?,
         };
-        let offers = [asof_join::stand_in, band_join::stand_in, join::stand_in, sort::stand_in, window::stand_in];
+        let offers = [
+            aggregate::stand_in_without_keys,
+            asof_join::stand_in,
+            band_join::stand_in,
+            join::stand_in,
+            sort::stand_in,
+            window::stand_in,
+        ];
         take_over(plan, &offers)?.transform_up(|operator| Ok(self.finish(operator))).data()
     }
 

@@ -7,12 +7,12 @@ use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions}
 use datafusion::arrow::compute::{BatchCoalescer, CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
-use datafusion::execution::SendableRecordBatchStream;
 use datafusion::physical_expr::EquivalenceProperties;
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
 use datafusion::physical_plan::{Partitioning, PlanProperties};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use holdfast_columns::plain_batch;
 
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -28,12 +28,16 @@ pub fn plain_properties(schema: SchemaRef) -> Arc<PlanProperties> {
     Arc::new(PlanProperties::new(equivalences, one, EmissionType::Incremental, Boundedness::Bounded))
 }
 
-/// Joins small batches together, and may let large ones overtake them.
-pub fn coalesced(input: SendableRecordBatchStream) -> Batches {
-    let small = BatchCoalescer::new(input.schema(), 8 * SMALL_BATCH_ROWS);
+/// Joins small batches together, and may let large ones overtake them. Only the large ones stay encoded.
+pub fn coalesced(input: Batches, schema: SchemaRef) -> Batches {
+    let small = BatchCoalescer::new(schema, 8 * SMALL_BATCH_ROWS);
     let batches = stream::try_unfold((input.fuse(), small), async |(mut input, mut small)| {
         while !small.has_completed_batch() {
-            match input.try_next().await? {
+            let batch = match input.try_next().await? {
+                Some(batch) if batch.num_rows() < SMALL_BATCH_ROWS => Some(plain_batch(batch, &small.schema())?),
+                other => other,
+            };
+            match batch {
                 Some(batch) if !is_small(&batch) => return Ok(Some((batch, (input, small)))),
                 Some(batch) => small.push_batch(batch)?,
                 None => {

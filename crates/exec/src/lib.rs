@@ -11,6 +11,7 @@ mod barrier;
 mod batches;
 mod broadcast;
 mod changes;
+mod encoded;
 mod hash_join;
 mod integers;
 mod join;
@@ -54,6 +55,7 @@ pub use profiler::Profiler;
 pub use spill::spill_to;
 
 use assemble::Assembler;
+use encoded::Form;
 use holdfast_plan::body::{Assignment, Body, Routing};
 use holdfast_plan::split::Splits;
 use holdfast_plan::template::Exec;
@@ -182,7 +184,9 @@ async fn start(body: Body, schema: SchemaRef, mut assembler: Assembler) -> Resul
     let router = Router::new(body.routing, &mut assembler).await?;
     let plan = assembler.plan(&body.root).await?;
     assembler.env.shared.release_idle();
-    let batches = assembler.counters.0.root.get_or_init(|| plan).execute(0, assembler.context)?;
+    // A shuffle copies its rows, and gathers many before it does.
+    let plan = if matches!(router, Router::Hash { .. }) { encoded::decoded(plan) } else { plan };
+    let batches = encoded::execute(assembler.counters.0.root.get_or_init(|| plan), assembler.context, Form::Plain)?;
     let routed = batches.map(move |batch| {
         let batch = batches::conform(batch?, &schema)?;
         Ok(Routed { route: router.route(&batch)?, batch })

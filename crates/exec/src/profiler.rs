@@ -20,6 +20,7 @@ use holdfast_protocol::OperatorProfile;
 use holdfast_scan::ScanExec;
 use parking_lot::Mutex;
 
+use super::encoded;
 use super::stand_in::{self, original};
 
 thread_local! {
@@ -47,8 +48,9 @@ impl Profiler {
         let Some(name) = name_of(&operator) else { return operator };
         let meter = Arc::new(Meter { name, ..Meter::default() });
         self.0.lock().push(Arc::clone(&meter));
-        stand_in::around(operator, move |operator, context| {
-            let (mut batches, meter) = (meter.within(|| operator.execute(0, context))?, Arc::clone(&meter));
+        stand_in::around(operator, move |operator, context, form| {
+            let (mut batches, meter) =
+                (meter.within(|| encoded::execute(operator, context, form))?, Arc::clone(&meter));
             let watched = stream::poll_fn(move |context| {
                 let next = meter.within(|| batches.poll_next_unpin(context));
                 if let Poll::Ready(Some(Ok(batch))) = &next {

@@ -16,10 +16,14 @@ use futures::StreamExt;
 use holdfast_plan::template::{Exec, Expr};
 
 use super::batches::Batches;
+use super::encoded::{self, Form};
 use super::union::ConcatExec;
 
 /// Gives the operator's rows, in any order that it promises.
 pub type Run = Arc<dyn Fn(&Exec, Arc<TaskContext>) -> Result<Batches> + Send + Sync>;
+
+/// The same, for an operator that can give encoded batches to a reader that takes them.
+pub type RunInForm = Arc<dyn Fn(&Exec, Arc<TaskContext>, Form) -> Result<Batches> + Send + Sync>;
 
 /// How we would run an operator, if we can do so faster.
 pub type Offer = fn(&Exec) -> Option<Run>;
@@ -37,19 +41,24 @@ pub fn take_over(plan: Exec, offers: &[Offer]) -> Result<Exec> {
 
 /// Runs this one operator in our own way.
 pub fn in_place_of(original: Exec, run: Run) -> Exec {
+    in_any_form(original, Arc::new(move |original, context, _| run(original, context)))
+}
+
+/// Like [`in_place_of`], for a way that heeds the form which its reader takes.
+pub fn in_any_form(original: Exec, run: RunInForm) -> Exec {
     Arc::new(StandIn { original, run })
 }
 
 /// A step of our own over `input`, which keeps its columns.
 pub fn over(input: Exec, run: impl Fn(&Exec, Arc<TaskContext>) -> Result<Batches> + Send + Sync + 'static) -> Exec {
     let original = Arc::new(ConcatExec::new(input.schema(), vec![input]));
-    Arc::new(StandIn { original, run: Arc::new(move |original, context| run(original.children()[0], context)) })
+    in_place_of(original, Arc::new(move |original, context| run(original.children()[0], context)))
 }
 
 /// Counts each of the input's batches against the task's turn. DataFusion's own operator for that takes its part before it
 /// asks its input, so a few of them above each other would use up every turn, and never reach a leaf.
 pub fn yielding(input: Exec) -> Exec {
-    around(input, |input, context| Ok(input.execute(0, context)?.then(counted).boxed()))
+    around(input, |input, context, form| Ok(encoded::execute(input, context, form)?.then(counted).boxed()))
 }
 
 pub async fn counted<T>(batch: T) -> T {
@@ -58,9 +67,12 @@ pub async fn counted<T>(batch: T) -> T {
 }
 
 /// Like [`over`], for a step that passes the input's rows on as they are, so that all that is known of them still holds.
-pub fn around(input: Exec, run: impl Fn(&Exec, Arc<TaskContext>) -> Result<Batches> + Send + Sync + 'static) -> Exec {
+pub fn around(
+    input: Exec,
+    run: impl Fn(&Exec, Arc<TaskContext>, Form) -> Result<Batches> + Send + Sync + 'static,
+) -> Exec {
     let original = Arc::new(CooperativeExec::new(input));
-    Arc::new(StandIn { original, run: Arc::new(move |original, context| run(original.children()[0], context)) })
+    in_any_form(original, Arc::new(move |original, context, form| run(original.children()[0], context, form)))
 }
 
 /// The operator, or the one that it stands in for.
@@ -72,9 +84,15 @@ pub fn with_inputs(operator: Exec, inputs: Vec<Exec>) -> Result<Exec> {
     operator.replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
 }
 
-struct StandIn {
+pub struct StandIn {
     original: Exec,
-    run: Run,
+    run: RunInForm,
+}
+
+impl StandIn {
+    pub fn run(&self, context: Arc<TaskContext>, form: Form) -> Result<Batches> {
+        (self.run)(&self.original, context, form)
+    }
 }
 
 impl fmt::Debug for StandIn {
@@ -118,7 +136,7 @@ impl ExecutionPlan for StandIn {
     }
 
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), (self.run)(&self.original, context)?)))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), self.run(context, Form::Plain)?)))
     }
 
     fn metrics(&self) -> Option<MetricsSet> {

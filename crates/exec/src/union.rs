@@ -12,7 +12,8 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::template::{Exec, Expr};
 
-use super::batches::{conform, plain_properties};
+use super::batches::{Batches, conform, plain_properties};
+use super::encoded::{self, Form};
 
 /// Runs its inputs one after another. DataFusion's union makes a partition of each.
 #[derive(Debug)]
@@ -24,6 +25,19 @@ pub struct ConcatExec {
 impl ConcatExec {
     pub fn new(schema: SchemaRef, inputs: Vec<Exec>) -> Self {
         Self { inputs, properties: plain_properties(schema) }
+    }
+
+    pub fn run(&self, context: Arc<TaskContext>, form: Form) -> Batches {
+        let schema = self.schema();
+        let run = move |input: Exec| {
+            let (schema, own) = (Arc::clone(&schema), input.schema());
+            let are_alike = own.fields().iter().zip(schema.fields()).all(|(a, b)| a.data_type() == b.data_type());
+            if form == Form::Encoded && are_alike {
+                return encoded::execute(&input, Arc::clone(&context), form);
+            }
+            Ok(input.execute(0, Arc::clone(&context))?.map(move |batch| conform(batch?, &schema)).boxed())
+        };
+        stream::iter(self.inputs.clone()).map(run).try_flatten().boxed()
     }
 }
 
@@ -55,9 +69,6 @@ impl ExecutionPlan for ConcatExec {
     }
 
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let schema = self.schema();
-        let inputs = stream::iter(self.inputs.clone()).map(move |input| input.execute(0, Arc::clone(&context)));
-        let batches = inputs.try_flatten().map(move |batch| conform(batch?, &schema));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), self.run(context, Form::Plain))))
     }
 }

@@ -74,7 +74,13 @@ optimizations! {
     PartialTopN = "partial_top_n",
     DistinctLimit = "distinct_limit",
     BandJoin = "band_join",
+    EncodedColumns = "encoded_columns",
+    DictionaryExpression = "dictionary_expression",
+    DictionaryProbe = "dictionary_probe",
+    DictionaryGroups = "dictionary_groups",
+    NarrowArithmetic = "narrow_arithmetic",
     DenseGroups = "dense_groups",
+    SmallRangeGroups = "small_range_groups",
     PartialAggregateFlush = "partial_aggregate_flush",
     PartialAggregateBypass = "partial_aggregate_bypass",
 

@@ -41,6 +41,8 @@ pub struct ScanExec {
     pub(crate) added_filters: usize,
     /// A guess at the share of rows that pass those, if there is one for each.
     pub(crate) known_share: Option<f64>,
+    /// Whether its batches may have [encoded columns](holdfast_columns).
+    pub(crate) may_encode: bool,
     pub(crate) metrics: ExecutionPlanMetricsSet,
     pub(crate) head_start: HeadStart,
     pub(crate) properties: Arc<PlanProperties>,
@@ -64,6 +66,7 @@ impl ScanExec {
             hints,
             added_filters: 0,
             known_share: Some(1.),
+            may_encode: false,
             metrics,
             head_start,
             properties,
@@ -72,6 +75,11 @@ impl ScanExec {
 
     pub fn table(&self) -> &str {
         self.spec.table()
+    }
+
+    /// The same scan, for a reader that takes [encoded columns](holdfast_columns).
+    pub fn encoded(&self) -> Self {
+        Self { may_encode: true, ..self.clone() }
     }
 
     /// Begins to fetch at once what the scan would read as it stands, though filters may yet be added to it.

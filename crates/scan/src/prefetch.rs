@@ -287,7 +287,11 @@ impl Batches {
                 let rows = selection.window(*given, scan.batch_rows);
                 *given += rows.len();
                 scan.output_rows.add(rows.len());
-                return self.reader.batch(&scan.exec.spec.output, &scan.output, &rows).map(Some).map_err(external);
+                let batch = match scan.exec.may_encode {
+                    true => self.reader.encoded_batch(&scan.exec.spec.output, &rows, selection.len()),
+                    false => self.reader.batch(&scan.exec.spec.output, &scan.output, &rows),
+                };
+                return batch.map(Some).map_err(external);
             }
             self.selected = None;
             self.reader.advance();

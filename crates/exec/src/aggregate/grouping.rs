@@ -10,6 +10,7 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use holdfast_columns::plain;
 use holdfast_functions::aggregate::{GroupCounts, group_extremes};
 use holdfast_protocol::Optimization;
 
@@ -21,7 +22,7 @@ const CACHED_GROUPS: usize = 16_384;
 /// By this many groups it shows whether keys will come back.
 const TRIAL_GROUPS: usize = 100_000;
 
-/// Keys, and for each function its arguments, its state or its result.
+/// Keys, and for each function its arguments, its state or its result. On their way in, the keys may be encoded.
 #[derive(Clone)]
 pub struct Rows {
     pub count: usize,
@@ -146,6 +147,7 @@ impl Grouping {
 
     /// Makes each row a group of its own.
     fn pass(&self, mut rows: Rows, terms: Terms) -> Result<Rows> {
+        rows.keys = rows.keys.iter().map(plain).collect::<Result<_, _>>()?;
         if let Terms::Arguments(filters) = terms {
             for ((accumulator, values), filter) in self.accumulators.iter().zip(&mut rows.values).zip(filters) {
                 *values = accumulator.convert_to_state(values, filter.as_ref().map(|filter| filter.as_boolean()))?;

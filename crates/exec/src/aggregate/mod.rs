@@ -14,14 +14,17 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::common::cast::as_boolean_array;
 use datafusion::execution::TaskContext;
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, aggregate_expressions, evaluate_many};
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, aggregate_expressions};
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::{ExecutionPlan, collect};
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_plan::template::{Exec, Expr};
+use holdfast_columns::plain;
+use holdfast_functions::aggregate::takes_narrow_decimals;
+use holdfast_plan::template::Exec;
 use holdfast_protocol::Optimization;
 
 use super::batches::{Batches, coalesced, sliced};
+use super::encoded::{self, Expressions, Form};
 use super::spill;
 use super::stand_in::{self, with_inputs};
 use grouping::{Grouping, Rows, Terms};
@@ -32,9 +35,22 @@ use sets::Sets;
 pub fn stand_in(operator: &Exec) -> Option<stand_in::Run> {
     let aggregate = operator.downcast_ref::<AggregateExec>().filter(|it| !it.group_expr().expr().is_empty())?;
     if !is_ours(aggregate) {
-        return Some(Arc::new(|operator, context| Ok(operator.execute(0, context)?.boxed())));
+        return Some(by_datafusion());
     }
     Some(run(usize::MAX))
+}
+
+/// For an aggregate without keys. A dynamic filter may pass that, so it is taken over later than the others.
+pub fn stand_in_without_keys(operator: &Exec) -> Option<stand_in::Run> {
+    operator.is::<AggregateExec>().then(by_datafusion)
+}
+
+/// The operators beneath it still work on encoded columns.
+fn by_datafusion() -> stand_in::Run {
+    Arc::new(|operator, context| {
+        let input = encoded::decoded(Arc::clone(operator.children()[0]));
+        Ok(with_inputs(Arc::clone(operator), vec![input])?.execute(0, context)?.boxed())
+    })
 }
 
 /// Runs a partial aggregate until it holds `groups` groups, and gives those. It is ours whatever its keys, so that it
@@ -73,7 +89,10 @@ struct Run {
     aggregate: Arc<AggregateExec>,
     context: Arc<TaskContext>,
     input: Batches,
-    arguments: Vec<Vec<Expr>>,
+    /// The keys, and then for each function its FILTER, if it has one, and its arguments or its states.
+    expressions: Expressions,
+    /// For each function, whether it has that FILTER, and how many expressions follow.
+    functions: Vec<(bool, usize)>,
     grouping: Grouping,
     /// Once the table holds this many groups, the rest of the input is not read.
     enough_groups: usize,
@@ -89,9 +108,19 @@ impl Run {
         let partial = mode == AggregateMode::Partial;
         let reservation = spill::reservation("groups", &context);
         let sets = groups.has_grouping_set().then(|| Sets::new(&aggregate, &reservation)).transpose()?;
+        let mut exprs = Vec::from_iter(groups.expr().iter().map(|(key, _)| Arc::clone(key)));
+        let mut functions = Vec::new();
+        let arguments = aggregate_expressions(aggregate.aggr_expr(), &mode, keys.len())?;
+        for (arguments, filter) in arguments.into_iter().zip(aggregate.filter_expr()) {
+            let filter = filter.clone().filter(|_| mode != AggregateMode::Final);
+            functions.push((filter.is_some(), arguments.len()));
+            exprs.extend(filter.into_iter().chain(arguments));
+        }
+        let input = aggregate.input();
         Ok(Self {
-            input: coalesced(aggregate.input().execute(0, Arc::clone(&context))?),
-            arguments: aggregate_expressions(aggregate.aggr_expr(), &mode, keys.len())?,
+            input: coalesced(encoded::execute(input, Arc::clone(&context), Form::Encoded)?, input.schema()),
+            expressions: Expressions::new(exprs, input.schema(), &context),
+            functions,
             grouping: Grouping::new(keys, aggregate.aggr_expr().to_vec(), partial, reservation)?,
             enough_groups,
             sets,
@@ -162,23 +191,25 @@ impl Run {
         if self.overflow.is_merging() {
             return self.grouping.add(self.overflow.states(batch), Terms::States);
         }
-        let evaluate = |expr: &Expr| expr.evaluate(batch)?.into_array(batch.num_rows());
-        let keys = self.aggregate.group_expr().expr().iter().map(|(key, _)| evaluate(key)).collect::<Result<_>>()?;
-        if *self.aggregate.mode() == AggregateMode::Final {
-            let values = evaluate_many(&self.arguments, batch)?;
-            return self.grouping.add(Rows { count: batch.num_rows(), keys, values }, Terms::States);
-        }
+        let (mut evaluated, mut exprs) = (self.expressions.over(batch)?, 0..);
+        let keys = exprs.by_ref().take(self.aggregate.group_expr().expr().len());
+        let keys = keys.map(|key| evaluated.of(key)).collect::<Result<_>>()?;
         let (mut values, mut filters) = (Vec::new(), Vec::new());
-        for (arguments, filter) in self.arguments.iter().zip(self.aggregate.filter_expr()) {
-            let filter = filter.as_ref().map(evaluate).transpose()?;
+        for (&(has_filter, arguments), function) in self.functions.iter().zip(self.aggregate.aggr_expr()) {
+            let filter = exprs.by_ref().take(has_filter.into()).next();
+            let filter = filter.map(|filter| Result::<_>::Ok(plain(&evaluated.of(filter)?)?)).transpose()?;
             // An argument may fail on the very rows that its FILTER leaves out.
-            let argument = |expr: &Expr| match filter.as_deref().map(as_boolean_array).transpose()? {
-                Some(wanted) => expr.evaluate_selection(batch, wanted)?.into_array(batch.num_rows()),
-                None => evaluate(expr),
+            let wanted = filter.as_deref().map(as_boolean_array).transpose()?;
+            let argument = |expr: usize| {
+                let argument = evaluated.of_rows(expr, wanted)?;
+                let argument = evaluated.flatten(argument)?;
+                Ok(if takes_narrow_decimals(function) { argument } else { plain(&argument)? })
             };
-            values.push(arguments.iter().map(argument).collect::<Result<_>>()?);
+            values.push(exprs.by_ref().take(arguments).map(argument).collect::<Result<_>>()?);
             filters.push(filter);
         }
-        self.grouping.add(Rows { count: batch.num_rows(), keys, values }, Terms::Arguments(&filters))
+        let is_final = *self.aggregate.mode() == AggregateMode::Final;
+        let terms = if is_final { Terms::States } else { Terms::Arguments(&filters) };
+        self.grouping.add(Rows { count: batch.num_rows(), keys, values }, terms)
     }
 }

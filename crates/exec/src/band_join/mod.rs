@@ -64,7 +64,9 @@ async fn start(band: Arc<Band>, operator: Exec, context: Arc<TaskContext>) -> Re
     let inputs = operator.children();
     let mut hoard = Hoard::of_join_side(inputs[HELD].schema(), context.memory_pool());
     let mut rest = inputs[HELD].execute(0, Arc::clone(&context))?.boxed();
-    let streamed = || inputs[STREAMED].execute(0, Arc::clone(&context)).map(coalesced);
+    let streamed = || {
+        inputs[STREAMED].execute(0, Arc::clone(&context)).map(|rows| coalesced(rows.boxed(), inputs[STREAMED].schema()))
+    };
     let batch_rows = context.session_config().batch_size();
     let joining = if hoard.fill(&mut rest).await?.is_ok() {
         Joining::new(band, (hoard.into_rows()?, streamed()?), inputs[STREAMED].schema(), batch_rows, None)?

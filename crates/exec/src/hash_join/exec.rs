@@ -11,12 +11,13 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::joins::utils::{ColumnIndex, build_join_schema};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::template::{Exec, Expr};
 
 use super::probe::{Columns, Origin, Prober, Spec};
 use super::table::Table;
 use crate::batches::{Batches, coalesced, plain_properties};
+use crate::encoded::{self, Form};
 
 #[derive(Clone, Debug)]
 pub struct ProbeExec {
@@ -48,6 +49,19 @@ impl ProbeExec {
         let spec =
             Arc::new(Spec { join_type, probe_keys, condition, output: Columns { schema: join.schema(), origins } });
         Self { input: Arc::clone(join.children()[1 - build]), spec, table, properties: plain_properties(join.schema()) }
+    }
+
+    pub fn run(&self, context: Arc<TaskContext>, form: Form) -> Result<Batches> {
+        use JoinType::{Full, Right, RightAnti, RightMark};
+        let needs_input =
+            self.table.rows.value.num_rows() > 0 || matches!(self.spec.join_type, Right | Full | RightAnti | RightMark);
+        let prober = Prober::new(Arc::clone(&self.spec), Arc::clone(&self.table), &context);
+        let input = needs_input.then(|| encoded::execute(&self.input, context, form)).transpose()?;
+        let input = input.map(|batches| coalesced(batches, self.input.schema()));
+        let batches = stream::try_unfold((prober, input), async |(mut prober, mut input)| {
+            Ok(next(&mut prober, &mut input).await?.map(|batch| (batch, (prober, input))))
+        });
+        Ok(form.of(batches.boxed(), self.schema()))
     }
 }
 
@@ -82,15 +96,7 @@ impl ExecutionPlan for ProbeExec {
     }
 
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        use JoinType::{Full, Right, RightAnti, RightMark};
-        let needs_input =
-            self.table.rows.value.num_rows() > 0 || matches!(self.spec.join_type, Right | Full | RightAnti | RightMark);
-        let input = needs_input.then(|| self.input.execute(0, context)).transpose()?.map(coalesced);
-        let prober = Prober::new(Arc::clone(&self.spec), Arc::clone(&self.table));
-        let batches = stream::try_unfold((prober, input), async |(mut prober, mut input)| {
-            Ok(next(&mut prober, &mut input).await?.map(|batch| (batch, (prober, input))))
-        });
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), self.run(context, Form::Plain)?)))
     }
 }
 

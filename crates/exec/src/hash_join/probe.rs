@@ -1,25 +1,31 @@
 //! Streams one side of a join past the table of the other.
+//!
+//! It copies no value. Each column of its output is coded, by row numbers of the table or of the probing batch.
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array,
-};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array, new_null_array};
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{JoinType, Result};
+use datafusion::execution::TaskContext;
+use holdfast_columns::{Coded, PerDictionary, Selection, encoded_batch, plain};
 use holdfast_interrupt::processor::PREFETCH_ROWS;
 use holdfast_plan::template::Expr;
+use holdfast_protocol::Optimization;
 
 use super::keys::{are_equal, key_columns};
 use super::table::{END, Link, Table};
 use super::unmatched::Unmatched;
+use crate::encoded::Expressions;
 
 /// How many pairs are made at a time. One row may match millions.
 const BATCH_PAIRS: usize = 8192;
 /// The factor by which `Prober::pairs_per_row` grows from one pass over a batch to the next.
 const PASS_GROWTH: usize = 8;
+/// The keys of a larger dictionary are looked up row by row, so that its links need no reservation.
+const MOST_LINKED_VALUES: usize = 1 << 17;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Origin {
@@ -103,8 +109,11 @@ pub struct Prober {
     table_matched: Vec<bool>,
     table_rows_finished: usize,
     batch: Option<RecordBatch>,
-    /// The batch's key columns.
+    /// The batch's key columns, if pairs have to be compared.
     keys: Vec<ArrayRef>,
+    /// For coded keys, the first row of the table that may match each value.
+    links_of_values: PerDictionary<Vec<Link>>,
+    condition: Option<Expressions>,
     probe_matched: Vec<bool>,
     /// For each row of the batch, the next row of the table to pair it with.
     links: Vec<Link>,
@@ -117,7 +126,10 @@ pub struct Prober {
 }
 
 impl Prober {
-    pub fn new(spec: Arc<Spec>, table: Arc<Table>) -> Self {
+    pub fn new(spec: Arc<Spec>, table: Arc<Table>, context: &TaskContext) -> Self {
+        let condition = spec.condition.as_ref();
+        let condition =
+            condition.map(|(it, columns)| Expressions::new(vec![it.clone()], columns.schema.clone(), context));
         let table_matched = Alone::of_left(spec.join_type).flags(table.rows.value.num_rows());
         Self {
             spec,
@@ -126,6 +138,8 @@ impl Prober {
             table_rows_finished: 0,
             batch: None,
             keys: vec![],
+            links_of_values: PerDictionary::default(),
+            condition,
             probe_matched: vec![],
             links: vec![],
             pairs_per_row: 0,
@@ -139,12 +153,34 @@ impl Prober {
     }
 
     pub fn start(&mut self, batch: RecordBatch) -> Result<()> {
-        self.keys = key_columns(&batch, &self.spec.probe_keys);
-        self.links = self.table.find(&self.keys, batch.num_rows())?;
+        let keys = || self.spec.probe_keys.iter().map(|key| batch.column(*key));
+        let links = Self::find_by_code(&self.table, &mut self.links_of_values, Coded::together(keys()))?;
+        if links.is_none() || !self.table.is_exact() {
+            self.keys = key_columns(keys())?;
+        }
+        self.links = links.map_or_else(|| self.table.find(&self.keys, batch.num_rows()), Ok)?;
         self.probe_matched = Alone::of_left(self.spec.join_type.swap()).flags(batch.num_rows());
         (self.row, self.batch) = (0, Some(batch));
         self.pairs_per_row = if self.spec.tests_probe_rows() { 1 } else { BATCH_PAIRS };
         Ok(())
+    }
+
+    /// Looks each value of the keys' dictionaries up once, if they have such and that pays.
+    fn find_by_code(
+        table: &Table,
+        links: &mut PerDictionary<Vec<Link>>,
+        keys: Option<Vec<Coded>>,
+    ) -> Result<Option<Vec<Link>>> {
+        let Some(keys) = keys.filter(|keys| keys[0].values.len() <= MOST_LINKED_VALUES) else { return Ok(None) };
+        let links = match links.entry_if_it_pays(&keys).filter(|_| Optimization::DictionaryProbe.fires()) {
+            None => return Ok(None),
+            Some(Some(links)) => links,
+            Some(empty) => {
+                empty.insert(table.find(&key_columns(keys.iter().map(|it| it.values))?, keys[0].values.len())?)
+            }
+        };
+        let links = &links[..];
+        Ok(Some(keys[0].codes.iter().map(|code| links[*code as usize]).collect()))
     }
 
     /// Does a bounded amount of work on the batch.
@@ -240,7 +276,7 @@ impl Prober {
     }
 
     /// Keeps the pairs that really match. The condition sees only those whose keys are equal.
-    fn confirm(&self, (table, probe): (Vec<u32>, Vec<u32>)) -> Result<(UInt32Array, UInt32Array)> {
+    fn confirm(&mut self, (table, probe): (Vec<u32>, Vec<u32>)) -> Result<(UInt32Array, UInt32Array)> {
         let (mut table, mut probe) = (UInt32Array::from(table), UInt32Array::from(probe));
         if !self.table.is_exact() {
             for (keys, probe_keys) in self.table.keys.iter().zip(&self.keys) {
@@ -248,9 +284,10 @@ impl Prober {
                 (table, probe) = (keep(table, &equal), keep(probe, &equal));
             }
         }
-        if let (Some((condition, columns)), false) = (&self.spec.condition, table.is_empty()) {
+        if let (Some((_, columns)), false) = (&self.spec.condition, table.is_empty()) {
             let picked = Picked { table: Some(table.clone()), probe: Some(probe.clone()), marks: None };
-            let holds = condition.evaluate(&self.gather(columns, &picked)?)?.into_array(table.len())?;
+            let pairs = self.gather(columns, &picked)?;
+            let holds = plain(&self.condition.as_mut().expect("the join has one").over(&pairs)?.of(0)?)?;
             (table, probe) = (keep(table, holds.as_boolean()), keep(probe, holds.as_boolean()));
         }
         Ok((table, probe))
@@ -266,22 +303,16 @@ impl Prober {
                 && rows.values().iter().zip(0..).fold(true, |all, (row, n)| all & (*row == n))
         };
         let whole_batch = picked.probe.as_ref().filter(is_whole).is_some();
-        let column = |(index, origin): (usize, &Origin)| -> Result<ArrayRef> {
-            Ok(match (*origin, picked, &self.batch) {
-                (Origin::Table(column), Picked { table: Some(rows), .. }, _) => {
-                    take(self.table.rows.value.column(column), rows, None)?
-                }
-                (Origin::Probe(column), _, Some(batch)) if whole_batch => Arc::clone(batch.column(column)),
-                (Origin::Probe(column), Picked { probe: Some(rows), .. }, Some(batch)) => {
-                    take(batch.column(column), rows, None)?
-                }
-                (Origin::Mark, Picked { marks: Some(marks), .. }, _) => Arc::new(marks.clone()),
-                _ => new_null_array(columns.schema.field(index).data_type(), picked.len()),
-            })
+        let selection = |rows: &UInt32Array| Selection::new(rows.values().clone());
+        let (mut table, mut probe) = (picked.table.as_ref().map(selection), picked.probe.as_ref().map(selection));
+        let column = |(index, origin): (usize, &Origin)| match (*origin, &mut table, &mut probe, &self.batch) {
+            (Origin::Table(column), Some(rows), ..) => rows.of(self.table.rows.value.column(column)),
+            (Origin::Probe(column), .., Some(batch)) if whole_batch => Arc::clone(batch.column(column)),
+            (Origin::Probe(column), _, Some(rows), Some(batch)) => rows.of(batch.column(column)),
+            (Origin::Mark, ..) if let Some(marks) = &picked.marks => Arc::new(marks.clone()),
+            _ => new_null_array(columns.schema.field(index).data_type(), picked.len()),
         };
-        let arrays = columns.origins.iter().enumerate().map(column).collect::<Result<_>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(picked.len()));
-        Ok(RecordBatch::try_new_with_options(Arc::clone(&columns.schema), arrays, &options)?)
+        Ok(encoded_batch(columns.origins.iter().enumerate().map(column).collect(), picked.len())?)
     }
 }
 

@@ -64,7 +64,7 @@ impl Table {
         if count >= Link::MAX as usize {
             return resources_err!("one side of a join has over four billion rows in one task");
         }
-        let keys = key_columns(&rows.value, keys);
+        let keys = key_columns(keys.iter().map(|key| rows.value.column(*key)))?;
         let coder = Coder::for_table(&keys, nulls_match);
         let within = |codes: u64| coder.range().filter(|range| *range <= (count as u64 * codes).max(CACHED_SLOTS));
         // Hashes need not be kept whole, since the keys of the rows that they find are compared anyway.

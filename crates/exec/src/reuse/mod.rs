@@ -117,13 +117,15 @@ impl Assembler {
         let cut = |operator: Exec| {
             let Some(scan) = operator.downcast_ref::<ScanExec>() else { return Ok(Transformed::no(operator)) };
             scans += 1;
+            let scan = if Optimization::EncodedColumns.is_enabled() { scan.encoded() } else { scan.clone() };
             groups.lock().read_from(scan.by_extent(&reusable.comparisons, self.context.session_config().batch_size()));
             let groups = groups.clone();
-            let next_group: stand_in::Run = Arc::new(move |_, _| {
+            let next_group: stand_in::RunInForm = Arc::new(move |scan, _, form| {
                 let groups = groups.clone();
-                Ok(stream::poll_fn(move |context| groups.lock().poll_rows(context)).then(stand_in::counted).boxed())
+                let rows = stream::poll_fn(move |context| groups.lock().poll_rows(context));
+                Ok(form.of(rows.then(stand_in::counted).boxed(), scan.schema()))
             });
-            Ok(Transformed::yes(stand_in::in_place_of(operator, next_group)))
+            Ok(Transformed::yes(stand_in::in_any_form(operator, next_group)))
         };
         let plan = self.tune(plan.transform_up(cut).data()?, subplan)?;
         if scans > 1 {

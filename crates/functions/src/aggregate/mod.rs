@@ -37,7 +37,7 @@ use function::{Aggregate, Repeatable};
 pub use min_max::group_extremes;
 pub use moving::MovingFrames;
 pub(crate) use percentile::checked_fraction;
-pub use total::{GroupCounts, MEAN};
+pub use total::{GroupCounts, MEAN, takes_narrow_decimals};
 pub(crate) use values::maps;
 
 use crate::Registry;

@@ -9,13 +9,13 @@ use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::*;
 use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Expr, Operator, binary_expr};
+use datafusion::logical_expr::{Expr, Operator, ScalarUDF, binary_expr};
 
 use super::narrow::Operation;
 use crate::cast::numbers::{POWERS_OF_TEN, divide_rounding, ten_to};
 use crate::error::{division_by_zero, invalid_query, overflow};
 use crate::failure::rules::{CallSite, Failures, Rule, never, on_overflow};
-use crate::kernel::Run;
+use crate::kernel::{BoundKernel, Run};
 use crate::types::MAX_DECIMAL_PRECISION;
 use crate::{Call, Context, Invocation, Registry, Type, Typed};
 use holdfast_interrupt::processor::Vectors;
@@ -171,7 +171,11 @@ pub fn integer_modulus(call: &Invocation) -> Result<ArrayRef> {
 
 /// What each operand must be multiplied by to have the result's scale.
 fn factors(call: &Invocation) -> [i128; 2] {
-    [0, 1].map(|position| ten_to(digits(call.returns()).1 - digits(call.arg_type(position)).1))
+    factors_between([call.arg_type(0), call.arg_type(1)], call.returns())
+}
+
+fn factors_between(operands: [&Type; 2], result: &Type) -> [i128; 2] {
+    operands.map(|operand| ten_to(digits(result).1 - digits(operand).1))
 }
 
 fn decimal_add(call: &Invocation) -> Result<ArrayRef> {
@@ -255,14 +259,24 @@ pub fn decimal_modulus(call: &Invocation) -> Result<ArrayRef> {
     })
 }
 
-/// The call's operation, if it is one that can be tried in 64 bits first.
-fn narrow_operation(call: &Invocation, symbol: &str) -> Option<Operation> {
-    match (symbol, call.arg_count()) {
-        ("+", 2) => Some(Operation::Sum(factors(call))),
-        ("-", 2) => Some(Operation::Sum([factors(call)[0], -factors(call)[1]])),
-        ("*", 2) => Some(Operation::Product),
+/// The operation with this symbol, if it is one that can be tried in 64 bits first.
+fn narrow_operation(symbol: &str, operands: [&Type; 2], result: &Type) -> Option<Operation> {
+    let factors = || factors_between(operands, result);
+    match symbol {
+        "+" => Some(Operation::Sum(factors())),
+        "-" => Some(Operation::Sum([factors()[0], -factors()[1]])),
+        "*" => Some(Operation::Product),
         _ => None,
     }
+}
+
+/// What a function does to the unscaled values of two decimals, if it is their sum, difference or product.
+pub fn decimal_operation(function: &ScalarUDF) -> Option<Operation> {
+    let symbols = [("$add", "+"), ("$subtract", "-"), ("$multiply", "*")];
+    let (_, symbol) = symbols.into_iter().find(|(name, _)| *name == function.name())?;
+    let binding = BoundKernel::of(function)?.binding();
+    let [left @ Type::Decimal { .. }, right @ Type::Decimal { .. }] = &binding.args[..] else { return None };
+    narrow_operation(symbol, [left, right], &binding.returns)
 }
 
 /// Applies `lane`, which gives a value and whether it failed, to each pair of the first and the last argument.
@@ -277,7 +291,8 @@ fn zip<T: ArrowPrimitiveType>(
     let [left_nulls, right_nulls] = sides.map(|side| side.nulls().filter(|nulls| nulls.null_count() > 0));
     let (nulls, vectors) = (NullBuffer::union(left_nulls, right_nulls), Vectors::widest());
     // Without vector instructions, the loop below is as quick.
-    let narrow = narrow_operation(call, symbol).filter(|_| vectors.lanes() > 1);
+    let operands = (call.arg_count() == 2 && vectors.lanes() > 1).then(|| [call.arg_type(0), call.arg_type(1)]);
+    let narrow = operands.and_then(|operands| narrow_operation(symbol, operands, call.returns()));
     if let Some(values) = narrow.and_then(|operation| operation.apply([left, right], vectors)) {
         return Ok(Arc::new(PrimitiveArray::<T>::new(values, nulls).with_data_type(call.returns().to_arrow())));
     }

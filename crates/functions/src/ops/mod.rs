@@ -18,7 +18,9 @@ mod range_key;
 mod ranges;
 mod select;
 
-pub use arithmetic::{decimal_modulus, decimal_modulus_type, integer_modulus, on_division, on_zero_divisor};
+pub use arithmetic::{
+    decimal_modulus, decimal_modulus_type, decimal_operation, integer_modulus, on_division, on_zero_divisor,
+};
 pub use bits::{from_bits, to_bits};
 pub use compare::{Comparison, between, compare, implied_equality, in_list, is_distinct_from};
 pub use conditional::{case, coalesce, if_then, nullif};
@@ -27,6 +29,7 @@ pub use key::{NAN_FIRST, NAN_LAST, is_sample_of_key};
 pub use key::{has_key, is_key, key, key_array, key_type, on_keys_of_groups, sort_key, value_of_group, value_of_rows};
 pub use like::{is_like_call, like};
 pub use logic::{and, is_null, not, or};
+pub use narrow::Operation;
 pub use operands::{Purpose, comparands, read_text, unify};
 pub use order::{check_orderable, compare_arrays};
 pub use range_key::range_key;

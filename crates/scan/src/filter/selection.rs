@@ -2,8 +2,9 @@
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
+use holdfast_columns::to_bits;
 
-use crate::parquet::block::{Block, Rows, to_bits};
+use crate::parquet::block::{Block, Rows};
 use crate::vector::append_set_bits;
 
 /// Flags give way to a list of rows once at most one in this many is set.

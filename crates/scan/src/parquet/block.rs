@@ -7,13 +7,12 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, Decimal64Array, Decimal128Array, MutableArrayData, UInt32Array, make_array,
-};
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, MutableArrayData, UInt32Array, make_array};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::compute::take;
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::error::ArrowError;
+use holdfast_columns::{gather, gather_plain, narrow_type, nulls_of, plain};
 use holdfast_tables::footer::{Footer, RowGroup};
 use holdfast_tables::leaves::map_leaf_values;
 use holdfast_tables::schema::canonical;
@@ -173,19 +172,33 @@ impl Block {
     /// Strings in the result may share the block's buffers.
     pub fn take(&self, rows: &Rows) -> Result<ArrayRef, ArrowError> {
         match (self, rows) {
-            (Self::Coded(codes, meaning), Rows::Run(run)) => {
-                with_codes!(codes, codes => meaning.of(codes[run.clone()].iter().map(widen)))
-            }
-            (Self::Coded(codes, meaning), Rows::Picked(rows)) => {
-                with_codes!(codes, codes => meaning.of(rows.iter().map(|row| widen(&codes[*row as usize]))))
-            }
-            (Self::Plain(array), _) if let Some(decimals) = array.as_primitive_opt() => {
-                Ok(take_widened(decimals, rows))
-            }
-            (Self::Plain(array), Rows::Run(run)) => Ok(array.slice(run.start, run.len())),
-            (Self::Plain(array), Rows::Picked(rows)) => gather(array, rows.iter().copied()),
+            (Self::Coded(codes, meaning), _) => meaning.of(codes.of(rows)),
+            (Self::Plain(array), Rows::Run(run)) => plain(&array.slice(run.start, run.len())),
+            (Self::Plain(array), Rows::Picked(rows)) => gather_plain(array, &rows.to_vec().into()),
             (Self::Unconverted(block), _) => block.take(rows),
         }
+    }
+
+    /// Like `take`, but it leaves decimals in 64 bits. `None` unless the block has such, of this narrow type.
+    pub fn take_narrow(&self, rows: &Rows, narrow: &DataType) -> Option<Result<ArrayRef, ArrowError>> {
+        Some(match (self, rows) {
+            (Self::Plain(array), Rows::Run(run)) if array.data_type() == narrow => {
+                Ok(array.slice(run.start, run.len()))
+            }
+            (Self::Plain(array), Rows::Picked(rows)) if array.data_type() == narrow => {
+                gather(array, &rows.to_vec().into())
+            }
+            (Self::Coded(codes, Meaning::Entry(values)), _) if values.data_type() == narrow => {
+                gather(values, &codes.of(rows))
+            }
+            (Self::Coded(codes, Meaning::Offset { data_type, least, greatest, has_nulls }), _)
+                if narrow_type(data_type).as_ref() == Some(narrow) =>
+            {
+                let (least, greatest, has_nulls) = (*least, *greatest, *has_nulls);
+                Meaning::Offset { data_type: narrow.clone(), least, greatest, has_nulls }.of(codes.of(rows))
+            }
+            _ => return None,
+        })
     }
 
     /// Like `take`, for an operator that may keep the result, and would be charged for all the memory that it points
@@ -214,9 +227,9 @@ impl Block {
     pub fn domain(&self, most: usize) -> Option<ArrayRef> {
         match self {
             Self::Coded(_, meaning @ Meaning::Offset { greatest, has_nulls, .. }) if (*greatest as usize) < most => {
-                meaning.of(0..greatest + 1 + u32::from(*has_nulls)).ok()
+                meaning.of((0..greatest + 1 + u32::from(*has_nulls)).collect()).ok()
             }
-            Self::Coded(_, Meaning::Entry(values)) if values.len() <= most => Some(values.clone()),
+            Self::Coded(_, Meaning::Entry(values)) if values.len() <= most => plain(values).ok(),
             _ => None,
         }
     }
@@ -224,7 +237,7 @@ impl Block {
     /// Two values that all others lie between, if those are at hand and no row is NULL.
     pub fn extremes(&self) -> Option<ArrayRef> {
         let Self::Coded(_, meaning @ Meaning::Offset { greatest, has_nulls: false, .. }) = self else { return None };
-        meaning.of([0, *greatest].into_iter()).ok()
+        meaning.of(vec![0, *greatest].into()).ok()
     }
 
     /// Removes from `rows` those whose value is not `wanted`, which goes by `domain`.
@@ -257,36 +270,6 @@ impl Block {
     }
 }
 
-/// Like Arrow's `take`. Numbers are read as the positions come, so that no list of those is made.
-fn gather(array: &ArrayRef, positions: impl Iterator<Item = u32> + Clone) -> Result<ArrayRef, ArrowError> {
-    fn words<T: ArrowNativeType>(
-        data: ArrayData,
-        positions: impl Iterator<Item = u32> + Clone,
-    ) -> Result<ArrayRef, ArrowError> {
-        let all = &data.buffer::<T>(0)[..data.len()];
-        let taken: Vec<T> = positions.clone().map(move |at| all[at as usize]).collect();
-        let nulls = data.nulls().map(|nulls| match all.len() as u32 - 1 {
-            // That is where a dictionary has its only NULL.
-            last if nulls.null_count() == 1 && nulls.is_null(last as usize) => {
-                nulls_of(positions.map(move |at| at != last))
-            }
-            _ => nulls_of(positions.map(|at| nulls.is_valid(at as usize))),
-        });
-        let taken = ArrayData::builder(data.data_type().clone()).len(taken.len()).add_buffer(taken.into());
-        Ok(make_array(taken.nulls(nulls).build()?))
-    }
-    let data_type = array.data_type();
-    let are_words = !array.is_empty()
-        && (data_type.is_numeric() || matches!(data_type, DataType::Date32 | DataType::Timestamp(..)));
-    match data_type.primitive_width().filter(|_| are_words) {
-        Some(2) => words::<u16>(array.to_data(), positions),
-        Some(4) => words::<u32>(array.to_data(), positions),
-        Some(8) => words::<u64>(array.to_data(), positions),
-        Some(16) => words::<i128>(array.to_data(), positions),
-        _ => take(array, &UInt32Array::from(positions.collect::<Vec<_>>()), None),
-    }
-}
-
 fn copy(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     let data = array.to_data();
     let mut copy = MutableArrayData::new(vec![&data], false, data.len());
@@ -294,32 +277,17 @@ fn copy(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     Ok(make_array(copy.freeze()))
 }
 
-/// Takes decimals of 64 bits and widens them to the table's 128, in one pass.
-fn take_widened(decimals: &Decimal64Array, rows: &Rows) -> ArrayRef {
-    let (values, nulls) = (&decimals.values()[..], decimals.nulls());
-    let (values, nulls): (Vec<i128>, _) = match rows {
-        Rows::Run(run) => (
-            values[run.clone()].iter().map(|value| i128::from(*value)).collect(),
-            nulls.map(|nulls| nulls.slice(run.start, run.len())),
-        ),
-        Rows::Picked(rows) => (
-            rows.iter().map(|row| i128::from(values[*row as usize])).collect(),
-            nulls.map(|nulls| BooleanBuffer::collect_bool(rows.len(), |at| nulls.is_valid(rows[at] as usize)).into()),
-        ),
-    };
-    Arc::new(Decimal128Array::new(values.into(), nulls).with_data_type(canonical(decimals.data_type())))
-}
-
 fn widen<T: Copy + Into<u32>>(code: &T) -> u32 {
     (*code).into()
 }
 
 impl Meaning {
-    fn of(&self, codes: impl ExactSizeIterator<Item = u32> + Clone) -> Result<ArrayRef, ArrowError> {
+    fn of(&self, codes: ScalarBuffer<u32>) -> Result<ArrayRef, ArrowError> {
         let (data_type, least, greatest, has_nulls) = match self {
-            Self::Entry(values) => return gather(values, codes),
+            Self::Entry(values) => return gather_plain(values, &codes),
             Self::Offset { data_type, least, greatest, has_nulls } => (data_type, *least, *greatest, *has_nulls),
         };
+        let codes = codes.iter().copied();
         let (rows, values) = (codes.len(), codes.clone().map(move |code| least.wrapping_add(code.into())));
         let values = match data_type.primitive_width() {
             Some(4) => Buffer::from_vec(codes.clone().map(|code| (least as i32).wrapping_add_unsigned(code)).collect()),
@@ -331,23 +299,14 @@ impl Meaning {
     }
 }
 
-fn nulls_of(are_valid: impl Iterator<Item = bool>) -> NullBuffer {
-    let flags: Vec<u8> = are_valid.map(u8::from).collect();
-    NullBuffer::new(BooleanBuffer::new(Buffer::from_vec(to_bits(&flags).collect()), 0, flags.len()))
-}
-
-/// Packs bytes that are each 0 or 1 into words of bits.
-pub fn to_bits(flags: &[u8]) -> impl Iterator<Item = u64> {
-    // The product has the lowest bit of each of the eight bytes side by side in its top byte.
-    let gather = |eight: &[u8; 8]| u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56;
-    let word =
-        move |flags: &[u8; 64]| flags.as_chunks().0.iter().rev().fold(0, |word, eight| word << 8 | gather(eight));
-    let (whole, rest) = flags.as_chunks();
-    let last = rest.iter().rev().fold(0, |word, flag| word << 1 | u64::from(*flag));
-    whole.iter().map(word).chain([last])
-}
-
 impl Codes {
+    pub fn of(&self, rows: &Rows) -> ScalarBuffer<u32> {
+        ScalarBuffer::from(with_codes!(self, codes => match rows {
+            Rows::Run(run) => Vec::from_iter(codes[run.clone()].iter().map(widen)),
+            Rows::Picked(rows) => Vec::from_iter(rows.iter().map(|row| widen(&codes[*row as usize]))),
+        }))
+    }
+
     pub fn to_vec(&self) -> Vec<u32> {
         with_codes!(self, codes => codes.iter().map(widen).collect())
     }

@@ -3,12 +3,14 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
+use holdfast_columns::{coded, encoded_batch, narrow_type, plain};
+use holdfast_protocol::Optimization;
 use holdfast_tables::error::{Result, corrupt, decoding, unreadable};
 use holdfast_tables::file::DataFile;
 use holdfast_tables::footer::{ColumnOrigin, Footer, RowGroup, WholeFile};
@@ -19,10 +21,13 @@ use holdfast_tables::schema::TableColumn;
 use crate::cache::memory::{Column, ColumnCache, Contents};
 use crate::cache::stash::Use;
 use crate::fetch::flights::Subscription;
-use crate::parquet::block::{Block, Rows, block_rows};
+use crate::parquet::block::{Block, Meaning, Rows, block_rows};
 use crate::parquet::conform::conform;
 use crate::parquet::decoder::PagesAhead;
 use crate::parquet::pages::{PageChoice, SomePages};
+
+/// A dictionary leaves the scan if at least so many rows are expected for each of its values.
+const ROWS_PER_SHARED_VALUE: usize = 2;
 
 pub struct OpenFile {
     pub footer: Arc<Footer>,
@@ -196,6 +201,7 @@ impl Wanted {
             columns: self.held.iter().enumerate().map(open).collect(),
             blocks: vec![None; self.held.len()],
             partial: Vec::new(),
+            dictionaries: vec![None; self.held.len()],
             file: self.file.clone(),
             first_row: self.row_group.first_row,
             rows: self.row_group.rows as usize,
@@ -230,6 +236,8 @@ pub struct RowGroupReader {
     blocks: Vec<Option<Arc<Block>>>,
     /// The columns whose blocks have only the rows that were needed.
     partial: Vec<usize>,
+    /// The last dictionary of each column as it is stored, and in the table's type unless some value does not fit that.
+    dictionaries: Vec<Option<(ArrayRef, Option<ArrayRef>)>>,
     /// While these last, other scans find the columns without fetching them.
     _subscriptions: Vec<Subscription>,
 }
@@ -324,5 +332,38 @@ impl RowGroupReader {
         let arrays = columns.iter().map(array).collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         decoding(&self.file.footer.file, || RecordBatch::try_new_with_options(schema.clone(), arrays, &options))
+    }
+
+    /// Like [`Self::batch`], but with [encoded columns](holdfast_columns). So many rows of the block are `selected` in all.
+    pub fn encoded_batch(&mut self, columns: &[usize], rows: &Rows, selected: usize) -> Result<RecordBatch> {
+        let most_values = selected * self.rows / self.current().len() / ROWS_PER_SHARED_VALUE;
+        let array = |&column: &usize| {
+            let block = self.block(column, rows)?;
+            if let Block::Coded(codes, Meaning::Entry(stored)) = &*block
+                && stored.len() <= most_values
+                && !self.partial.contains(&column)
+                && let Some(values) = self.dictionary(column, stored)
+            {
+                Optimization::EncodedColumns.record(1);
+                return Ok(coded(codes.of(rows), values));
+            }
+            match narrow_type(self.file.columns[column].field.data_type()).and_then(|it| block.take_narrow(rows, &it)) {
+                Some(decimals) => decoding(&self.file.footer.file, || decimals),
+                None => self.conform(column, || block.take_owned(rows)),
+            }
+        };
+        let arrays = columns.iter().map(array).collect::<Result<_>>()?;
+        decoding(&self.file.footer.file, || encoded_batch(arrays, rows.len()))
+    }
+
+    /// `None` if a value does not fit the table's type, which must fail only a query that reads a row with it.
+    fn dictionary(&mut self, column: usize, stored: &ArrayRef) -> Option<ArrayRef> {
+        if narrow_type(self.file.columns[column].field.data_type()).as_ref() == Some(stored.data_type()) {
+            return Some(stored.clone());
+        }
+        if self.dictionaries[column].as_ref().is_none_or(|(known, _)| !Arc::ptr_eq(known, stored)) {
+            self.dictionaries[column] = Some((stored.clone(), self.conform(column, || plain(stored)).ok()));
+        }
+        self.dictionaries[column].as_ref()?.1.clone()
     }
 }

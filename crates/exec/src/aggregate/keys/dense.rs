@@ -5,6 +5,7 @@
 use datafusion::arrow::array::{ArrayRef, UInt32Array};
 use datafusion::arrow::compute::{concat, take};
 use datafusion::common::Result;
+use holdfast_columns::plain;
 use holdfast_protocol::Optimization;
 
 use super::Keys;
@@ -72,6 +73,7 @@ impl Dense {
 
 impl Keys for Dense {
     fn intern(&mut self, columns: &[ArrayRef], rows: usize, groups: &mut Vec<usize>) -> Result<()> {
+        let columns = &[plain(&columns[0])?];
         let keys = Integers::of(&columns[0]).filter(|_| !self.is_sparse && columns[0].null_count() == 0);
         let Some(keys) = keys.filter(|keys| keys.bounds().is_none_or(|bounds| self.make_room(bounds, rows))) else {
             self.become_sparse(groups)?;

@@ -8,6 +8,7 @@ use datafusion::common::Result;
 use datafusion::logical_expr::EmitTo;
 use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
 use datafusion::physical_plan::aggregates::order::GroupClustering;
+use holdfast_columns::plain;
 
 use super::Keys;
 
@@ -19,7 +20,7 @@ pub struct General(pub Box<dyn GroupValues>);
 
 impl Keys for General {
     fn intern(&mut self, columns: &[ArrayRef], _: usize, groups: &mut Vec<usize>) -> Result<()> {
-        self.0.intern(columns, groups)
+        self.0.intern(&columns.iter().map(plain).collect::<Result<Vec<_>, _>>()?, groups)
     }
 
     fn len(&self) -> usize {

@@ -1,9 +1,12 @@
 //! Numbers the distinct keys of a GROUP BY, in the quickest way that their types allow.
 
+mod by_code;
 mod dense;
+mod digits;
 mod general;
 pub mod index;
 mod packed;
+mod slots;
 mod strings;
 #[cfg(test)]
 mod tests;
@@ -14,6 +17,7 @@ use datafusion::common::Result;
 use holdfast_interrupt::processor::Vectors;
 use holdfast_protocol::Optimization;
 
+use by_code::ByCode;
 use dense::Dense;
 use general::{General, general};
 use packed::{Packed, lanes};
@@ -21,6 +25,7 @@ use strings::Strings;
 
 pub trait Keys: Send {
     /// Sets `groups` to the group of each row. New groups take the next numbers, though not always in the order of their rows.
+    /// The columns may be encoded.
     fn intern(&mut self, columns: &[ArrayRef], rows: usize, groups: &mut Vec<usize>) -> Result<()>;
     fn len(&self) -> usize;
     fn bytes(&self) -> usize;
@@ -50,5 +55,12 @@ fn with_vectors(fields: &[FieldRef], vectors: Vectors) -> Result<Box<dyn Keys>> 
         Some((lanes, 7..=8)) => Box::new(Packed::<8>::new(lanes, vectors)),
         _ => Box::new(General(general(fields.to_vec())?)),
     };
-    Ok(if is_one_integer && Optimization::DenseGroups.is_enabled() { Box::new(Dense::new(hashed)) } else { hashed })
+    let keys =
+        if is_one_integer && Optimization::DenseGroups.is_enabled() { Box::new(Dense::new(hashed)) } else { hashed };
+    Ok(Box::new(ByCode::new(keys)))
+}
+
+fn set_groups(groups: &mut Vec<usize>, numbers: &[u32]) {
+    groups.clear();
+    groups.extend(numbers.iter().map(|number| *number as usize));
 }

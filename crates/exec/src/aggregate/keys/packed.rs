@@ -1,23 +1,26 @@
 //! Packs a row's keys into a few words, each string as a number of its own.
 //!
-//! Finding its group then takes one hash and one comparison, however many columns there are.
+//! Finding its group then takes one hash and one comparison, however many columns there are. Where all have small
+//! ranges, their [`Digits`] spare most rows even that.
 
-use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt8Array, UInt32Array, make_array};
 use datafusion::arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
-use datafusion::arrow::compute::{cast, take};
+use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, FieldRef, UInt32Type};
 use datafusion::common::{Result, resources_err};
+use holdfast_columns::{gather, plain};
 use holdfast_interrupt::processor::{Vectors, prefetch};
+use holdfast_protocol::Optimization;
 
-use super::Keys;
+use super::by_code::CodeNumbers;
+use super::digits::Digits;
 use super::index::{Hash, Index, Store, hash_words};
-use super::strings::{MOST_STRINGS, Strings};
+use super::strings::Strings;
+use super::{Keys, set_groups};
 
-/// The numbers of strings of up to three bytes start here.
-const SHORT: u32 = MOST_STRINGS;
+const MOST_GROUPS: usize = 1 << 31;
 
 /// Where some bits start in a packed key.
 #[derive(Clone, Copy)]
@@ -35,7 +38,8 @@ pub struct Lane {
     is_null: Place,
     has_nulls: bool,
     data_type: DataType,
-    strings: Option<Strings>,
+    /// If so, it is packed as the string's number. NULL has one too.
+    strings: Option<(Strings, CodeNumbers)>,
     /// If so, it is packed as a byte.
     is_boolean: bool,
 }
@@ -52,7 +56,7 @@ pub fn lanes(fields: &[FieldRef]) -> Option<(Vec<Lane>, usize)> {
         Place { word, shift }
     };
     for field in fields {
-        let strings = (field.data_type() == &DataType::Utf8View).then(Strings::default);
+        let strings = (field.data_type() == &DataType::Utf8View).then(Default::default);
         let (data_type, is_boolean) = match field.data_type() {
             DataType::Utf8View => (DataType::UInt32, false),
             DataType::Boolean => (DataType::UInt8, true),
@@ -69,15 +73,24 @@ pub fn lanes(fields: &[FieldRef]) -> Option<(Vec<Lane>, usize)> {
 }
 
 impl Lane {
-    fn pack(&mut self, column: &ArrayRef, keys: &mut [Vec<u64>], vectors: Vectors) -> Result<()> {
-        let data = match &mut self.strings {
-            Some(strings) => as_numbers(strings, column, vectors)?.to_data(),
-            None if self.is_boolean => {
-                let bytes = column.as_boolean().values().iter().map(u8::from).collect();
-                UInt8Array::new(bytes, column.nulls().cloned()).into_data()
+    /// The column as numbers of the lane's width.
+    fn numbers(&mut self, column: &ArrayRef) -> Result<ArrayRef> {
+        if let Some((strings, codes)) = &mut self.strings {
+            let mut number = |columns: &[ArrayRef]| strings.numbers(columns[0].as_string_view());
+            let numbers = codes.numbers(std::slice::from_ref(column), &mut number)?;
+            return Ok(Arc::new(UInt32Array::from(numbers.map_or_else(|| number(&[plain(column)?]), Ok)?)));
+        }
+        let column = plain(column)?;
+        Ok(match column.as_boolean_opt() {
+            Some(flags) => {
+                Arc::new(UInt8Array::new(flags.values().iter().map(u8::from).collect(), flags.nulls().cloned()))
             }
-            None => column.to_data(),
-        };
+            None => column,
+        })
+    }
+
+    fn pack(&mut self, numbers: &ArrayRef, keys: &mut [Vec<u64>], vectors: Vectors) {
+        let data = numbers.to_data();
         let Place { word, shift } = self.value;
         let words = &mut keys[word];
         match self.width {
@@ -98,7 +111,6 @@ impl Lane {
                 keys[self.is_null.word][row] |= 1 << self.is_null.shift;
             }
         }
-        Ok(())
     }
 
     fn unpack<const WORDS: usize>(self, keys: &[[u64; WORDS]]) -> Result<ArrayRef> {
@@ -120,7 +132,8 @@ impl Lane {
         if self.is_boolean {
             return Ok(cast(&column, &DataType::Boolean)?);
         }
-        self.strings.map_or(Ok(Arc::clone(&column)), |strings| as_strings(strings, &column))
+        let Some((strings, _)) = self.strings else { return Ok(column) };
+        Ok(gather(&(Arc::new(strings.into_array()) as ArrayRef), column.as_primitive::<UInt32Type>().values())?)
     }
 }
 
@@ -136,6 +149,11 @@ fn pack_column<T: Copy>(vectors: Vectors, words: &mut [u64], values: &[T], bits:
 }
 
 pub struct Packed<const WORDS: usize> {
+    digits: Digits,
+    table: Table<WORDS>,
+}
+
+struct Table<const WORDS: usize> {
     lanes: Vec<Lane>,
     index: Index,
     keys: PackedKeys<WORDS>,
@@ -151,7 +169,7 @@ struct PackedKeys<const WORDS: usize> {
 impl<const WORDS: usize> Packed<WORDS> {
     pub fn new(lanes: Vec<Lane>, vectors: Vectors) -> Self {
         let keys = PackedKeys { of_groups: Vec::new(), of_rows: [const { Vec::new() }; WORDS] };
-        Self { lanes, index: Index::default(), keys, vectors }
+        Self { digits: Digits::default(), table: Table { lanes, index: Index::default(), keys, vectors } }
     }
 }
 
@@ -207,17 +225,15 @@ impl<const WORDS: usize> PackedKeys<WORDS> {
     }
 }
 
-impl<const WORDS: usize> Keys for Packed<WORDS> {
-    fn intern(&mut self, columns: &[ArrayRef], rows: usize, groups: &mut Vec<usize>) -> Result<()> {
-        if self.len() + rows >= SHORT as usize {
-            return resources_err!("one task has over two billion groups");
-        }
+impl<const WORDS: usize> Table<WORDS> {
+    /// Sets `groups` to the group of each row, given the numbers of each lane.
+    fn intern(&mut self, columns: &[ArrayRef], rows: usize, groups: &mut Vec<usize>) {
         let Self { lanes, index, keys, vectors } = self;
         for words in &mut keys.of_rows {
             words.clear();
             words.resize(rows, 0);
         }
-        lanes.iter_mut().zip(columns).try_for_each(|(lane, column)| lane.pack(column, &mut keys.of_rows, *vectors))?;
+        lanes.iter_mut().zip(columns).for_each(|(lane, column)| lane.pack(column, &mut keys.of_rows, *vectors));
         groups.resize(rows, 0);
         let are_all_found = match (keys.of_groups.len(), vectors.lanes(), WORDS) {
             (1..=4, 4.., ..=2) => vectors.run(
@@ -236,25 +252,52 @@ impl<const WORDS: usize> Keys for Packed<WORDS> {
                 #[inline(always)]
                 || keys.hash_rows(&mut hashes),
             );
-            groups.iter_mut().zip(index.numbers(&hashes, keys)).for_each(|(group, number)| *group = number as usize);
+            set_groups(groups, &index.numbers(&hashes, keys));
         }
+    }
+}
+
+impl<const WORDS: usize> Keys for Packed<WORDS> {
+    fn intern(&mut self, columns: &[ArrayRef], rows: usize, groups: &mut Vec<usize>) -> Result<()> {
+        if self.len() + rows >= MOST_GROUPS {
+            return resources_err!("one task has over two billion groups");
+        }
+        let Self { digits, table } = self;
+        let columns = table.lanes.iter_mut().zip(columns).map(|(lane, column)| lane.numbers(column));
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+        let is_enabled = Optimization::SmallRangeGroups.is_enabled();
+        let Some((slots, places)) = is_enabled.then(|| digits.places(&columns, rows, table.vectors)).flatten() else {
+            table.intern(&columns, rows, groups);
+            return Ok(());
+        };
+        Optimization::SmallRangeGroups.record(1);
+        let numbers = slots.numbers(&places, |firsts| {
+            let firsts = firsts.into();
+            let columns = columns.iter().map(|column| gather(column, &firsts)).collect::<Result<Vec<_>, _>>()?;
+            table.intern(&columns, firsts.len(), groups);
+            Ok(groups.iter().map(|group| *group as u32).collect())
+        })?;
+        set_groups(groups, &numbers);
         Ok(())
     }
 
     fn len(&self) -> usize {
-        self.keys.of_groups.len()
+        self.table.keys.of_groups.len()
     }
 
     fn bytes(&self) -> usize {
-        let strings: usize = self.lanes.iter().flat_map(|lane| &lane.strings).map(Strings::bytes).sum();
-        // The index is dropped before the keys are unpacked.
-        let unpacked = self.len() * self.lanes.iter().map(|lane| lane.width).sum::<usize>();
-        self.index.bytes().max(unpacked) + self.keys.of_groups.capacity() * size_of::<[u64; WORDS]>() + strings
+        let Table { lanes, index, keys, .. } = &self.table;
+        let strings =
+            lanes.iter().flat_map(|lane| &lane.strings).map(|(strings, codes)| strings.bytes() + codes.bytes());
+        // The index and the array are dropped before the keys are unpacked.
+        let unpacked = self.len() * lanes.iter().map(|lane| lane.width).sum::<usize>();
+        let packed = keys.of_groups.capacity() * size_of::<[u64; WORDS]>();
+        (index.bytes() + self.digits.bytes()).max(unpacked) + packed + strings.sum::<usize>()
     }
 
     fn finish(self: Box<Self>) -> Result<Vec<ArrayRef>> {
-        let Self { lanes, index, keys, .. } = *self;
-        drop(index);
+        let Self { digits, table: Table { lanes, index, keys, .. } } = *self;
+        drop((digits, index));
         lanes.into_iter().map(|lane| lane.unpack(&keys.of_groups)).collect()
     }
 }
@@ -285,53 +328,4 @@ impl<const WORDS: usize> Store for PackedKeys<WORDS> {
         }
         difference == 0
     }
-}
-
-/// Flags and codes of up to three bytes are their own numbers, from the upper half of the range.
-#[inline(always)]
-fn short_number(low_half_of_view: u64) -> u32 {
-    let (length, bytes) = (low_half_of_view as u32, (low_half_of_view >> 32) as u32);
-    SHORT | length << 24 | bytes & 0xff_ffff
-}
-
-/// Gives false as soon as it finds that not all the strings are so short.
-#[inline(always)]
-fn fill_with_short_numbers(views: &[[u64; 2]], numbers: &mut [u32]) -> bool {
-    const STEP_ROWS: usize = 1024;
-    for (views, numbers) in views.chunks(STEP_ROWS).zip(numbers.chunks_mut(STEP_ROWS)) {
-        let mut lengths = 0;
-        for (view, number) in views.iter().zip(numbers) {
-            lengths |= view[0];
-            *number = short_number(view[0]);
-        }
-        if lengths as u32 >= 4 {
-            return false;
-        }
-    }
-    true
-}
-
-fn as_numbers(strings: &mut Strings, column: &ArrayRef, vectors: Vectors) -> Result<ArrayRef> {
-    let column = column.as_string_view();
-    let (views, mut numbers) = (column.views().inner().typed_data::<u64>().as_chunks().0, vec![0; column.len()]);
-    let are_all_short = vectors.run(
-        #[inline(always)]
-        || fill_with_short_numbers(views, &mut numbers),
-    );
-    if !are_all_short {
-        numbers = strings.numbers(column)?;
-        for (number, [view, _]) in numbers.iter_mut().zip(views) {
-            *number = select_unpredictable((*view as u32) < 4, short_number(*view), *number);
-        }
-    }
-    Ok(Arc::new(UInt32Array::new(numbers.into(), column.nulls().cloned())))
-}
-
-fn as_strings(mut strings: Strings, numbers: &ArrayRef) -> Result<ArrayRef> {
-    let place = |number: Option<u32>| match number? {
-        number @ ..SHORT => Some(number),
-        short => Some(strings.add_inlined(u128::from(short & 0xff_ffff) << 32 | u128::from(short >> 24 & 3))),
-    };
-    let places: UInt32Array = numbers.as_primitive::<UInt32Type>().iter().map(place).collect();
-    Ok(take(&strings.into_array(), &places, None)?)
 }

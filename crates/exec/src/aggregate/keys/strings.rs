@@ -9,6 +9,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, ByteView, MAX_INLINE_VIEW_LEN, StringViewArray};
 use datafusion::arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use datafusion::common::{Result, resources_err};
+use holdfast_columns::plain;
 use holdfast_interrupt::processor::{prefetch, prefetch_text};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,7 +17,7 @@ use super::Keys;
 use super::index::{BLOCK, Index, Store, hash_words, shortened};
 
 /// Numbers stay below it.
-pub const MOST_STRINGS: u32 = 1 << 31;
+const MOST_STRINGS: u32 = 1 << 31;
 /// Each buffer of text is twice the one before, up to this.
 const BUFFER_BYTES: usize = 4 << 20;
 /// The view that stands for NULL. No string has it, since it has bytes but no length.
@@ -60,12 +61,6 @@ impl Strings {
         let numbers = self.index.numbers(&hashes, &mut Lookup { kept: &mut self.kept, views: &views, buffers });
         places.iter_mut().for_each(|place| *place = numbers[*place as usize]);
         Ok(places)
-    }
-
-    /// For a string of up to 12 bytes, that will never be looked for. The view must be one that a column had.
-    pub(super) fn add_inlined(&mut self, view: u128) -> u32 {
-        self.kept.views.push(view);
-        self.kept.views.len() as u32 - 1
     }
 
     /// By number.
@@ -187,8 +182,7 @@ fn without_repeats(column: &StringViewArray) -> (Vec<u32>, Vec<u128>) {
 
 impl Keys for Strings {
     fn intern(&mut self, columns: &[ArrayRef], _: usize, groups: &mut Vec<usize>) -> Result<()> {
-        groups.clear();
-        groups.extend(self.numbers(columns[0].as_string_view())?.into_iter().map(|number| number as usize));
+        super::set_groups(groups, &self.numbers(plain(&columns[0])?.as_string_view())?);
         Ok(())
     }
 

@@ -16,7 +16,7 @@ use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int32Array,
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{
-    DataType, Decimal128Type, Field, FieldRef, Int16Type, Int32Type, Int64Type, IntervalYearMonthType,
+    DataType, Decimal64Type, Decimal128Type, Field, FieldRef, Int16Type, Int32Type, Int64Type, IntervalYearMonthType,
 };
 pub use counts::GroupCounts;
 use datafusion::common::Result;
@@ -26,6 +26,7 @@ use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_na
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, ReversedUDAF, Signature,
 };
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use groups::GroupTotals;
 pub(super) use groups::{update_states, wanted_rows};
 use wide::{WIDE_TOTAL, WideTotals, needs_wide_total};
@@ -48,6 +49,11 @@ pub fn functions() -> [AggregateUDF; 2] {
     [(Kind::Sum, sum_udaf()), (Kind::Avg, avg_udaf())].map(|(kind, of_doubles)| {
         Exact { kind, of_doubles, of_some_doubles: total_of_doubles(kind == Kind::Avg).into() }.into()
     })
+}
+
+/// Whether its accumulator of groups also takes a decimal argument as `Decimal64`.
+pub fn takes_narrow_decimals(function: &AggregateFunctionExpr) -> bool {
+    GroupCounts::can_run(function) || (function.fun().inner().is::<Exact>() && !function.is_distinct())
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -164,6 +170,7 @@ impl Terms {
     fn of(array: &ArrayRef) -> Result<Self> {
         Ok(match array.data_type() {
             DataType::Decimal128(..) => Self::Wide(array.as_primitive::<Decimal128Type>().values().clone()),
+            DataType::Decimal64(..) => Self::Narrow(array.as_primitive::<Decimal64Type>().values().clone()),
             DataType::Int64 => Self::Narrow(array.as_primitive::<Int64Type>().values().clone()),
             DataType::Int32 => Self::of_short(array.as_primitive::<Int32Type>().values()),
             DataType::Int16 => Self::of_short(array.as_primitive::<Int16Type>().values()),

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Decimal256Array, Int64Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
-use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Int64Type, i256};
+use arrow::datatypes::{DataType, Decimal256Type, Int64Type, i256};
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 
 use super::groups::{count_rows, update_states, wanted_rows};
-use super::{Kind, Totaling, subtotals, totals_array};
+use super::{Kind, Terms, Totaling, totals_array};
 use crate::cast::numbers::divide_rounding;
 
 pub const WIDE_TOTAL: DataType = DataType::Decimal256(76, 0);
@@ -79,11 +79,11 @@ impl GroupsAccumulator for WideTotals {
         self.resize(len);
         let (wanted, totals) = (wanted_rows(&values[0], filter), self.totals.as_mut_slice());
         count_rows(&mut self.counts, groups, wanted.as_ref());
-        let terms = values[0].as_primitive::<Decimal128Type>().values();
+        let terms = Terms::of(&values[0])?;
         let add = |total: &mut i256, term| *total = total.wrapping_add(i256::from_i128(term));
-        match wanted.is_none().then(|| subtotals::sums(groups, subtotals::as_words(terms), len)).flatten() {
+        match wanted.is_none().then(|| terms.subtotals(groups, len)).flatten() {
             Some(sums) => totals.iter_mut().zip(sums).for_each(|(total, sum)| add(total, sum.into())),
-            None => update_states(totals, groups, terms, wanted.as_ref(), add),
+            None => update_states(totals, groups, &terms.widen(), wanted.as_ref(), add),
         }
         Ok(())
     }
@@ -104,10 +104,10 @@ impl GroupsAccumulator for WideTotals {
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        let terms = values[0].as_primitive::<Decimal128Type>().values().iter().map(|&term| i256::from_i128(term));
+        let terms = Terms::of(&values[0])?.widen();
         let wanted = wanted_rows(&values[0], filter);
         let counts = (0..values[0].len()).map(|row| wanted.as_ref().is_none_or(|wanted| wanted.is_valid(row)).into());
-        Ok(self.state_of(terms.collect(), counts.collect()))
+        Ok(self.state_of(terms.iter().map(|&term| i256::from_i128(term)).collect(), counts.collect()))
     }
 
     fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {

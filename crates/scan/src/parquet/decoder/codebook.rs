@@ -12,8 +12,8 @@ use crate::vector::append_narrowed;
 pub enum Codebook {
     /// For whole numbers that lie close. Their codes are in their order, so that a range of them is quick to test.
     Offsets { codes: Vec<u32>, data_type: DataType, least: i64, greatest: u32 },
-    /// An index is its own code. The last of the values is NULL.
-    Entries(ArrayRef),
+    /// An index is its own code. Blocks share one of these two arrays, by which operators know the dictionary again.
+    Entries { values: ArrayRef, ending_in_null: ArrayRef },
 }
 
 pub trait Code: ArrowNativeType {
@@ -42,15 +42,19 @@ impl Codebook {
             return Ok(Self::Offsets { codes: codes.to_vec(), data_type, least, greatest });
         }
         let strict = CastOptions { safe: false, ..CastOptions::default() };
-        let values = cast_with_options(&dictionary, &canonical(dictionary.data_type()), &strict)?;
-        Ok(Self::Entries(concat(&[&values, &new_null_array(values.data_type(), 1)])?))
+        let values = match dictionary.data_type() {
+            DataType::Decimal64(..) => dictionary,
+            stored => cast_with_options(&dictionary, &canonical(stored), &strict)?,
+        };
+        let ending_in_null = concat(&[&values, &new_null_array(values.data_type(), 1)])?;
+        Ok(Self::Entries { values: ending_in_null.slice(0, values.len()), ending_in_null })
     }
 
     /// It is the greatest of all.
     pub fn null_code(&self) -> u32 {
         match self {
             Self::Offsets { greatest, .. } => greatest + 1,
-            Self::Entries(values) => values.len() as u32 - 1,
+            Self::Entries { values, .. } => values.len() as u32,
         }
     }
 
@@ -59,7 +63,8 @@ impl Codebook {
             Self::Offsets { ref data_type, least, greatest, .. } => {
                 Meaning::Offset { data_type: data_type.clone(), least, greatest, has_nulls }
             }
-            Self::Entries(ref values) => Meaning::Entry(values.slice(0, values.len() - usize::from(!has_nulls))),
+            Self::Entries { ref ending_in_null, .. } if has_nulls => Meaning::Entry(ending_in_null.clone()),
+            Self::Entries { ref values, .. } => Meaning::Entry(values.clone()),
         }
     }
 
@@ -77,7 +82,7 @@ impl Codebook {
                 }));
                 is_sound
             }
-            Self::Entries(_) => append_narrowed(indices, C::narrow, out) < self.null_code(),
+            Self::Entries { .. } => append_narrowed(indices, C::narrow, out) < self.null_code(),
         }
     }
 }

@@ -4,7 +4,8 @@ use arrow::array::BooleanBufferBuilder;
 use arrow::util::bit_chunk_iterator::UnalignedBitChunk;
 use bytes::Bytes;
 
-use crate::parquet::block::to_bits;
+use holdfast_columns::to_bits;
+
 use crate::vector::unpack;
 
 /// Values are unpacked this many at a time, so that they are still in the nearest cache when they are used.

@@ -1,0 +1,48 @@
+//! An array in front of a table of keys, for rows that each have a small number which decides their key.
+//!
+//! It only remembers what the table has answered. So it can be dropped at any time, and no number depends on it.
+
+use datafusion::common::Result;
+
+/// Each is a key's number plus one, or zero.
+pub struct Slots(Vec<u32>);
+
+/// What a row gets from an empty slot. No table has so many keys.
+const UNKNOWN: u32 = u32::MAX;
+
+impl Slots {
+    pub fn new(count: usize) -> Self {
+        Self(vec![0; count])
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
+
+    /// The number of each row, given its slot. `number` is asked for those of the first rows of the empty slots, in order.
+    pub fn numbers(&mut self, places: &[u32], number: impl FnOnce(Vec<u32>) -> Result<Vec<u32>>) -> Result<Vec<u32>> {
+        let slots = &mut self.0[..];
+        let mut numbers = Vec::from_iter(places.iter().map(|place| slots[*place as usize].wrapping_sub(1)));
+        if !numbers.contains(&UNKNOWN) {
+            return Ok(numbers);
+        }
+        // Neither loop has a branch, since whether a row is new is hard to predict.
+        let (mut unknown, mut count) = (vec![0; places.len()], 0);
+        for (row, number) in (0..).zip(&numbers) {
+            unknown[count] = row;
+            count += usize::from(*number == UNKNOWN);
+        }
+        unknown.truncate(count);
+        let (mut firsts, mut count) = (vec![0; count], 0);
+        for row in &unknown {
+            firsts[count] = *row;
+            count += usize::from(std::mem::replace(&mut slots[places[*row as usize] as usize], 1) == 0);
+        }
+        firsts.truncate(count);
+        for (row, number) in firsts.iter().zip(number(firsts.clone())?) {
+            slots[places[*row as usize] as usize] = number + 1;
+        }
+        unknown.iter().for_each(|row| numbers[*row as usize] = slots[places[*row as usize] as usize] - 1);
+        Ok(numbers)
+    }
+}
