@@ -5,7 +5,7 @@ use std::time::Duration;
 use holdfast_protocol::{Lane, Risk};
 
 /// An attempt is never taken for a straggler before this age. A worker with a notice counts on one that is older
-/// having a speculative attempt elsewhere.
+/// having a speculative attempt elsewhere, or being made again in pieces.
 pub(crate) const STRAGGLER_SLACK: Duration = Duration::from_secs(5);
 
 /// What an upload is taken to cost, to set against the work that it insures: about a gigabit a second for each task.

@@ -53,7 +53,7 @@ impl Scheduler {
                 // Nothing follows from it that cannot wait for the next tick.
                 for (query, attempt, metrics) in attempts {
                     if let Some(query) = self.queries.get_mut(&query) {
-                        query.handle_progress(&self.shared, worker, attempt, metrics);
+                        query.handle_progress(&mut self.shared, worker, attempt, metrics);
                     }
                 }
             }

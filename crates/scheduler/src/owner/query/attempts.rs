@@ -10,6 +10,9 @@ use crate::Time;
 use crate::owner::Shared;
 use crate::owner::fleet::Fleet;
 
+/// An attempt's share of a core follows about this much of its time, since most crowds on a worker soon pass.
+const CORE_MEMORY_US: u64 = 2_000_000;
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Running {
     pub worker: NodeId,
@@ -25,6 +28,8 @@ pub(super) struct Running {
     pub paused: bool,
     /// Between its last two reports it did little but wait for a place or a core on its worker.
     pub awaits_core: bool,
+    /// The share of the time in which it has lately wanted a core for which it had one.
+    pub core_share: f32,
     /// Since when its reports have said that it waits for inputs that it cannot get.
     pub blocked_since: Option<Time>,
     /// It spent some of the time between its last two reports like that.
@@ -60,7 +65,6 @@ pub(super) struct Attempts {
     running: BTreeMap<AttemptId, Running>,
     by_worker: BTreeMap<(NodeId, StageId), u32>,
     riders: usize,
-    pieces: usize,
     /// The sum of `counted_for` over their tasks.
     counted: TaskMetrics,
     /// Attempts are numbered across owners, so this is how many there have been.
@@ -80,7 +84,6 @@ impl Attempts {
             running: BTreeMap::new(),
             by_worker: BTreeMap::new(),
             riders: 0,
-            pieces: 0,
             next_number: inherited,
             inherited,
             stale: false,
@@ -108,11 +111,6 @@ impl Attempts {
         self.running.is_empty()
     }
 
-    /// How many of them make pieces.
-    pub fn pieces(&self) -> usize {
-        self.pieces
-    }
-
     /// Of all owners.
     pub fn total(&self) -> u64 {
         self.next_number.into()
@@ -135,8 +133,16 @@ impl Attempts {
     }
 
     pub fn of(&self, task: TaskId) -> impl Iterator<Item = (&AttemptId, &Running)> {
-        let first = AttemptId { task, attempt: Attempt { epoch: Epoch(0), number: 0 } };
-        self.running.range(first..).take_while(move |(id, _)| id.task == task)
+        self.from(task).take_while(move |(id, _)| id.task == task)
+    }
+
+    pub fn of_stage(&self, stage: StageId) -> impl Iterator<Item = (AttemptId, &Running)> {
+        let own = self.from(TaskId { stage, index: 0 }).take_while(move |(id, _)| id.task.stage == stage);
+        own.map(|(&id, attempt)| (id, attempt))
+    }
+
+    fn from(&self, task: TaskId) -> impl Iterator<Item = (&AttemptId, &Running)> {
+        self.running.range(AttemptId { task, attempt: Attempt { epoch: Epoch(0), number: 0 } }..)
     }
 
     /// The attempts that would make the rows of this piece: its own, and those of the whole task.
@@ -154,7 +160,7 @@ impl Attempts {
     }
 
     pub fn has_any_of(&self, stage: StageId) -> bool {
-        self.iter().rev().take_while(|(id, _)| id.task.stage >= stage).any(|(id, _)| id.task.stage == stage)
+        self.of_stage(stage).next().is_some()
     }
 
     pub fn has_any_on(&self, worker: NodeId) -> bool {
@@ -220,7 +226,10 @@ impl Attempts {
         let blocked_since = is_blocked.then(|| before.blocked_since.unwrap_or(shared.now));
         let hung_since = is_hung.then(|| before.hung_since.unwrap_or(shared.now));
         let was_blocked = more.blocked_us > 0;
-        let after = Running { metrics, paused, awaits_core, blocked_since, was_blocked, hung_since, ..before };
+        let core_share = (before.core_share * CORE_MEMORY_US as f32 + more.cpu_us as f32)
+            / (CORE_MEMORY_US + more.cpu_us + more.core_wait_us) as f32;
+        let after =
+            Running { metrics, paused, awaits_core, core_share, blocked_since, was_blocked, hung_since, ..before };
         self.change(id.task, |running| running.insert(id, after))
     }
 
@@ -234,7 +243,7 @@ impl Attempts {
 
     pub fn reliable(&self, stage: &StageState, fleet: &Fleet) -> UnderWay {
         let mut reliable = UnderWay { whole: vec![false; stage.tasks().len()], pieces: Default::default() };
-        for (id, attempt) in self.iter().filter(|(id, it)| id.task.stage == stage.id() && it.is_reliable(fleet)) {
+        for (id, attempt) in self.of_stage(stage.id()).filter(|(_, it)| it.is_reliable(fleet)) {
             match attempt.piece {
                 Some(piece) => drop(reliable.pieces.insert((id.task.index, piece))),
                 None => reliable.whole[id.task.index as usize] = true,
@@ -265,7 +274,6 @@ impl Attempts {
     ) {
         fleet.attempt_started(worker, self.lane);
         *self.by_worker.entry((worker, id.task.stage)).or_default() += 1;
-        self.pieces += usize::from(piece.is_some());
         let before = self.running.insert(
             id,
             Running {
@@ -278,6 +286,7 @@ impl Attempts {
                 stolen: false,
                 paused: false,
                 awaits_core: false,
+                core_share: 1.0,
                 blocked_since: None,
                 was_blocked: false,
                 hung_since: None,
@@ -297,7 +306,6 @@ impl Attempts {
         } else {
             fleet.attempt_ended(attempt.worker, self.lane);
         }
-        self.pieces -= usize::from(attempt.piece.is_some());
         self.riders -= usize::from(attempt.rides);
         if let Entry::Occupied(mut count) = self.by_worker.entry((attempt.worker, id.task.stage)) {
             *count.get_mut() -= 1;

@@ -1,10 +1,13 @@
 //! Which of a query's tasks starts next, and what its worker is told.
 
+use std::time::Duration;
+
 use holdfast_protocol::{AttemptId, Durability, Lane, Launch, NodeId, Piece, Saving, StageId, TaskId};
 
 use super::congestion::most_readers;
-use super::graph::StageState;
+use super::graph::{StageState, UnderWay};
 use super::placing::Placing;
+use super::speculation::{Cutting, Decision, View};
 use super::{Phase, Query};
 use crate::owner::Shared;
 use crate::{Event, Sabotage, Time};
@@ -86,8 +89,8 @@ impl Query {
             stage,
             homes: self.homes.of(&shared.fleet.placement, zone, stage),
             attempts: &self.attempts,
-            estimator: self.speeds.estimator(stage),
-            thief: self.stealing.thief_of(stage.task_id(next), stage.need().next_piece(next)),
+            estimator: self.speculation.estimator(&shared.fleet, stage),
+            thief: self.speculation.thief_of(stage.task_id(next), stage.need().next_piece(next)),
             used: self.orders.workers(),
             reserved: &reserved,
             zone,
@@ -111,6 +114,52 @@ impl Query {
         );
         scan_key.into_iter().for_each(|key| shared.convoys.stir(key));
         true
+    }
+
+    /// Has late tasks launched again.
+    pub(super) fn speculate(&mut self, shared: &mut Shared) {
+        if !self.speculation.begin_look(shared.now, self.attempts.len()) {
+            return;
+        }
+        for id in self.graph.ids() {
+            if !self.attempts.has_any_of(id) {
+                continue;
+            }
+            let (stage, is_rebuild) = (&self.graph[id], self.graph[id].tally().has_finished());
+            let view = View {
+                shared,
+                stage,
+                attempts: &self.attempts,
+                estimator: self.speculation.estimator(&shared.fleet, stage),
+                zone: self.zone_for(stage),
+                is_in_tail: stage.need().pending().is_empty() && self.graph.has_all_inputs(id),
+                is_awaited: self.attempts.iter().next_back().is_some_and(|(last, _)| last.task.stage > id),
+                may_relaunch: self.poison.allows_launch(shared.now, is_rebuild)
+                    && (!is_rebuild || shared.rebuilds.allows_first(shared.shares.rebuilds)),
+                cache_miss: Duration::from_micros(self.workload.miss_us(stage)),
+            };
+            for decision in self.speculation.decide(&view) {
+                match decision {
+                    Decision::TakeBack(id) => self.take_back(shared, id),
+                    Decision::Race(id) => {
+                        let is_piece = self.attempts.get(id).is_some_and(|it| it.piece.is_some());
+                        shared.counters.count(if is_piece { Event::PieceRaced } else { Event::StragglerFound });
+                        self.attempts.mark_straggler(id);
+                    }
+                }
+            }
+        }
+    }
+
+    pub(super) fn cut_lost_tasks(&mut self, shared: &mut Shared, id: StageId, under_way: &UnderWay) {
+        let Self { graph, attempts, workload, first_slots, .. } = self;
+        let (fleet, stage) = (&shared.fleet, &graph[id]);
+        let task_us = stage.tally().mean_run_us().unwrap_or_else(|| workload.task_work_us(shared, stage));
+        let cutting = Cutting { fleet, graph, stage, attempts, under_way, task_us, first_slots: *first_slots };
+        for task in cutting.worth_cutting() {
+            shared.counters.count(Event::TaskCut);
+            graph[id].cut(task.index);
+        }
     }
 
     fn allowance(&self, shared: &Shared, task: TaskId) -> Option<u64> {
@@ -139,7 +188,7 @@ impl Query {
     ) -> AttemptId {
         let id = self.attempts.name(task, self.epoch());
         self.poison.note_launch(shared.now, self.has_finished(task));
-        self.stealing.note_launch(task, piece);
+        self.speculation.note_launch(task, piece);
         self.note_reader(task.stage);
         self.send_locations(shared, task.stage, worker);
         self.flow.note_launch(id, allowed_result_bytes);

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptEnd, AttemptId, Durability, ErrorCode, Lane, MarkKind, Miss, MissReason, NodeId, Output, QueryError,
+    AttemptEnd, AttemptId, Durability, ErrorCode, MarkKind, Miss, MissReason, NodeId, Output, QueryError,
 };
 
 use super::attempts::Running;
@@ -79,20 +79,17 @@ impl Query {
         self.graph.exchanges().for_each(|it| it.review_holder(worker));
     }
 
-    /// A second attempt costs a dashboard less than the wait to learn whether its worker has gone.
+    /// The worker has missed a heartbeat.
     pub fn handle_overdue(&mut self, worker: NodeId) {
-        let is_short = self.lane() == Lane::Dashboard;
-        for id in self.attempts.select(|_, attempt| is_short && attempt.worker == worker && !attempt.straggler) {
-            self.attempts.mark_straggler(id);
+        if self.attempts.has_any_on(worker) {
+            self.speculation.look_now();
         }
     }
 
     /// What runs there may never end.
     pub fn handle_set_aside(&mut self, worker: NodeId) {
         self.graph.exchanges().for_each(|it| it.call_off_restores_on(worker));
-        for id in self.attempts.select(|_, attempt| attempt.worker == worker) {
-            self.attempts.mark_straggler(id);
-        }
+        self.speculation.look_now();
     }
 
     fn depends_on(&self, worker: NodeId) -> bool {

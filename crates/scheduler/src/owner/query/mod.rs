@@ -12,7 +12,7 @@
 //! | `exchange` | Where each output of a stage is, and what its readers are told |
 //! | `attempts` | What is running, and where |
 //! | `homes` | Which worker has the data of each scan's task, or is fetching it |
-//! | `speeds` | How fast each worker runs each stage |
+//! | `speculation` | When each attempt will end, and which tasks are worth another |
 //! | `trees` | Through which workers each reads a broadcast |
 //! | `grids` | Which workers merge a wide shuffle for its readers |
 //! | `restores` | When saved outputs get new holders, and how many at once |
@@ -44,10 +44,7 @@
 //! | `blame` | May a file be blamed, or may there be workers that have not tried it? |
 //! | `appeal` | Can the owner itself read the files that the workers cannot? |
 //! | `limits` | Has it used more than it may? |
-//! | `stealing` | Which tasks are taken from a slow worker, or run a second time beside it? |
-//! | `stragglers` | Which attempts may never end, and need a speculative one? |
 //! | `loss` | What is lost when a worker or an output goes? |
-//! | `pieces` | Which lost tasks are made again in pieces, by many workers? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
 //! | `handover` | When does its owner offer it to the other coordinators? |
 //! | `takeover` | How does a new owner carry on? |
@@ -67,6 +64,7 @@ mod exchange;
 mod flow;
 mod graph;
 mod handover;
+mod hangs;
 mod homes;
 mod invariants;
 mod latency;
@@ -78,7 +76,6 @@ mod orders;
 mod outcomes;
 mod overlap;
 mod pages;
-mod pieces;
 mod placing;
 mod planning;
 mod poison;
@@ -91,11 +88,9 @@ mod riding;
 mod search;
 mod settling;
 mod spares;
-mod speeds;
+mod speculation;
 mod stall;
 mod standing;
-mod stealing;
-mod stragglers;
 mod takeover;
 mod tracing;
 mod usage;
@@ -136,9 +131,8 @@ use self::recorder::ProfileRecorder;
 use self::refusals::Refusals;
 use self::restores::Restorer;
 use self::search::Search;
-use self::speeds::Speeds;
+use self::speculation::Speculation;
 use self::stall::Stall;
-use self::stealing::Stealing;
 use self::takeover::Adoption;
 use self::usage::Usages;
 use self::waits::RecordedWaits;
@@ -174,8 +168,7 @@ pub(super) struct Query {
     graph: Graph,
     attempts: Attempts,
     homes: Homes,
-    speeds: Speeds,
-    stealing: Stealing,
+    speculation: Speculation,
     /// The last stage whose tasks the convoys have been told of.
     offered: Option<StageId>,
     trees: relays::Trees,
@@ -241,8 +234,7 @@ impl Query {
             last_saves: BTreeMap::new(),
             search: Search::default(),
             homes: Homes::default(),
-            speeds: Speeds::default(),
-            stealing: Stealing::default(),
+            speculation: Speculation::default(),
             offered: None,
             planning: Planning::default(),
             publication: Publication::default(),

@@ -49,6 +49,21 @@ impl Query {
         }
     }
 
+    /// Ends an attempt as if its worker had returned it.
+    pub(super) fn take_back(&mut self, shared: &mut Shared, id: AttemptId) {
+        let &Running { worker, hung_since, .. } = self.attempts.get(id).expect("it is under way");
+        shared.counters.count(Event::TaskStolen);
+        self.orders.discard(&mut shared.fleet, worker, vec![id]);
+        // Or a worker on which every task hangs could lose each too soon to be examined.
+        if hung_since.is_some() {
+            self.doubt_files(shared, worker, id.task);
+        }
+        self.attempts.mark_stolen(id);
+        self.write_off(shared, id, AttemptEnd::Returned);
+        let noted = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &Failure::Returned);
+        noted.expect("a task is always tried again after a return");
+    }
+
     /// Limits and bills go by what workers report, and a worker's clocks may be wrong by any amount. But no attempt has
     /// spent more time than has passed since its launch.
     fn believable(&self, shared: &Shared, id: AttemptId, metrics: TaskMetrics) -> TaskMetrics {
@@ -59,12 +74,11 @@ impl Query {
         metrics.within(longest.as_micros() as u64)
     }
 
-    pub fn handle_progress(&mut self, shared: &Shared, worker: NodeId, id: AttemptId, metrics: TaskMetrics) {
+    pub fn handle_progress(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId, metrics: TaskMetrics) {
         let metrics = self.believable(shared, id, metrics);
         if let Some(before) = self.attempts.note_metrics(shared, id, worker, metrics) {
             self.workload.note(id.task.stage, before.metrics, metrics);
-            self.speeds.note_progress(shared.now, id.task.stage, worker, metrics.minus(before.metrics));
-            self.stealing.note_news();
+            self.speculation.note_progress(shared, id.task.stage, worker, metrics.minus(before.metrics));
             self.note_report(worker, id.task, metrics);
             self.recorder.bill(metrics.minus(before.metrics));
             self.latency
@@ -146,7 +160,7 @@ impl Query {
             self.poison.note_rebuilt();
         }
         if let Some(worker) = holder.filter(|_| piece.is_none()) {
-            self.speeds.note_winner(stage.id(), worker, metrics);
+            self.speculation.note_winner(&mut shared.fleet, stage, worker, metrics);
         }
         for replaced in stage.crown(shared, output, holder, self.recorder.age_ms(shared.now)) {
             self.orders.discard_copies(&mut shared.fleet, &replaced);

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use holdfast_protocol::{Lane, NodeId, TaskMetrics};
+use holdfast_protocol::{Lane, NodeId};
 
 use super::attempts::Attempts;
 use super::graph::StageState;
 use super::homes::{self, StageHomes};
-use super::speeds::Estimator;
+use super::speculation::Estimator;
 use crate::hash;
 use crate::owner::placement::{Placement, ZoneId};
 use crate::policy::WAITING_TASKS_PER_SLOT;
@@ -35,7 +35,7 @@ pub(super) struct Placing<'a> {
     pub stage: &'a StageState,
     pub homes: &'a StageHomes,
     pub attempts: &'a Attempts,
-    pub estimator: Option<Estimator<'a>>,
+    pub estimator: Estimator<'a>,
     /// The worker that the first pending task was stolen for, if any.
     pub thief: Option<NodeId>,
     /// The workers that the query has used.
@@ -136,10 +136,7 @@ impl Placing<'_> {
         let will_do = |&worker: &NodeId| self.is_allowed(index, worker) && (is_piece || has_room(worker));
         let rank = |&worker: &NodeId| {
             let ahead = ahead(worker);
-            let end_s = self.estimator.map_or(0.0, |estimator| {
-                let mut backlog = estimator.backlog(worker, self.placement.slots_of(worker));
-                (0..=ahead).map(|_| backlog.push(TaskMetrics::default(), 1.0)).fold(0.0, f64::max)
-            });
+            let end_s = self.estimator.end_behind(worker, ahead);
             let end_s = if has_room(worker) { end_s } else { end_s * QUEUEING_PENALTY };
             (!self.placement.is_sound(worker), (end_s * 1e3) as u64, ahead)
         };

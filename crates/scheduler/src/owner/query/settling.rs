@@ -9,7 +9,6 @@ impl Query {
         if self.phase == Phase::Running {
             self.graph.handle_tick(shared.now);
             self.search.handle_tick(shared.now, self.adoption.time_at_stake(self.recorder.age(shared.now)));
-            self.race_late_pieces(shared);
             self.grant_allowances(shared);
             self.check_progress(shared);
         }
@@ -18,7 +17,7 @@ impl Query {
     /// Once a second, for what takes a pass over everything that is under way.
     pub fn review(&mut self, shared: &mut Shared) {
         if self.phase == Phase::Running {
-            self.find_stuck_attempts(shared);
+            self.speculation.look_now();
             self.find_hung_attempts(shared);
             self.repeat_grants(shared);
             self.insure_choices(shared);
@@ -39,7 +38,7 @@ impl Query {
             self.fail(shared, error);
         }
         if self.phase == Phase::Running {
-            self.steal_tasks(shared);
+            self.speculate(shared);
         }
         if self.phase == Phase::Running && self.is_stale() {
             self.trace_lineage(shared);

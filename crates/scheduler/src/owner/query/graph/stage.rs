@@ -11,7 +11,6 @@ use super::canvass::Canvass;
 use super::lineage::Need;
 use super::retries::{Mishap, Retries};
 use super::tally::Tally;
-use crate::Time;
 use crate::owner::Shared;
 use crate::owner::query::exchange::{Exchange, TaskState, Winner};
 
@@ -36,7 +35,6 @@ pub struct StageState {
     /// they start even while some of it is being rebuilt.
     pub(super) opened: bool,
     pub(super) tally: Tally,
-    pub(super) last_crowned: Time,
 }
 
 impl StageState {
@@ -56,7 +54,6 @@ impl StageState {
             choice: None,
             basis: None,
             opened: false,
-            last_crowned: Time::default(),
         }
     }
 
@@ -171,11 +168,6 @@ impl StageState {
         &self.tally
     }
 
-    /// When it last got a winner. Its readers may have been waiting until then.
-    pub fn last_crowned(&self) -> Time {
-        self.last_crowned
-    }
-
     pub fn sizes(&self) -> StageSizes {
         self.tally.sizes(self.partitions())
     }
@@ -200,7 +192,6 @@ impl StageState {
         output.saved |= self.is_result();
         let had_finished = self.tally.has_finished();
         let replaced = self.exchange.win(output, holder, |all| self.tally.count(all, at_ms));
-        self.last_crowned = shared.now;
         // A speculative attempt may have been waiting for a slot.
         self.need.dequeue(index, piece);
         if piece.is_none() || self.task(index).is_available(&shared.fleet) {
