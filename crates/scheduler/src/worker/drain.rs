@@ -5,7 +5,7 @@
 //! want one. Then it says goodbye. Nothing depends on a drain finishing: one that is cut short is a loss like any other.
 //!
 //! Every reader of a shuffle waits for its slowest holder, so uploads that filled this worker's link would slow the whole
-//! fleet. While it is being read and has time to spare, it therefore saves only a little at a time.
+//! fleet. While it is being read it therefore saves only a little at a time, and what is left over is made again, on all links.
 
 use std::time::Duration;
 
@@ -25,10 +25,6 @@ const RESERVE_PARTS: u32 = 4;
 const LONGEST_RESERVE: Duration = Duration::from_secs(5);
 /// An attempt is expected to take a little longer than the mean of its stage, as half of them do.
 const EXPECTED_PERCENT: u32 = 125;
-/// Uploads give way to readers for at most this part of a notice, and only if the needed outputs would fit in as much.
-const YIELDING_PARTS: u32 = 3;
-/// A worker counts as being read for this long after a request.
-const READ_LASTS: Duration = Duration::from_millis(700);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Drain {
@@ -66,21 +62,6 @@ impl Worker {
         self.drain = Some(Drain { noticed: now, deadline: now + remaining, over: false });
         self.saver.note_notice();
         self.coordinators().into_iter().for_each(|coordinator| self.announce_drain(coordinator));
-    }
-
-    /// A reader has asked for one of this worker's outputs since the last tick.
-    pub fn handle_read(&mut self, now: Time) {
-        self.last_read = Some(now);
-    }
-
-    /// Whether a drain's uploads should leave the link to the readers for now.
-    pub(super) fn drain_yields(&self) -> bool {
-        self.drain.is_some_and(|drain| {
-            let part = (drain.deadline - drain.noticed) / YIELDING_PARTS;
-            self.last_read.is_some_and(|at| self.now - at < READ_LASTS)
-                && self.now - drain.noticed < part
-                && self.needed_upload_bytes() <= self.saver.bytes_within(part)
-        })
     }
 
     /// Zero if the worker has had no notice.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use holdfast_protocol::{AttemptId, Durability, QueryId, Save, ToCoordinator};
 
 use super::insurance::Insurance;
-use super::local_query::{Held, Job};
+use super::local_query::{Held, LocalQuery};
 use super::{Action, Settings, Worker};
 use crate::budget::Pacer;
 use crate::policy::upload_part_bytes;
@@ -28,8 +28,8 @@ const PARTS_AT_ONCE: u64 = 8;
 const PARTS_PER_UPLOAD: u64 = 3;
 /// While a drain gives way to readers, an upload begins only if less than this is under way.
 const YIELDING_BYTES: u64 = 4 << 20;
-/// Background saves give way to a rebuild for at most this long, so that a query that is stuck still saves what it has.
-const GIVE_WAY_FOR: Duration = Duration::from_secs(8);
+/// A worker counts as being read for this long after a request.
+const READ_LASTS: Duration = Duration::from_millis(700);
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// With no upload finishing for this long, the store is in trouble, and tasks no longer wait for it.
@@ -187,6 +187,15 @@ impl Held {
 }
 
 impl Worker {
+    /// A reader has asked for one of this worker's outputs since the last tick.
+    pub fn handle_read(&mut self, now: Time) {
+        self.last_read = Some(now);
+    }
+
+    fn is_being_read(&self) -> bool {
+        self.last_read.is_some_and(|at| self.now - at < READ_LASTS)
+    }
+
     pub(super) fn request_saves(&mut self, query: &QueryId, outputs: Vec<AttemptId>) {
         for output in outputs {
             match self.queries.get_mut(query).and_then(|local| local.outputs.get_mut(&output)) {
@@ -217,14 +226,15 @@ impl Worker {
         saver.insurance.advance(self.now, !saver.uploading.is_empty());
         saver.pacer.advance(self.now, saver.bytes_per_s);
         let part_bytes = upload_part_bytes(self.info.memory_bytes);
-        let yields = self.drain_yields();
+        let yields = self.drain.is_some() && self.is_being_read();
         while let Some(&(reason, ref query, output)) = self.saver.backlog.last() {
             let (saver, bytes) = (&self.saver, self.held(query, output).map_or(0, Held::upload_bytes));
             let at_once = if reason.is_urgent() { UPLOADS_AT_ONCE_IN_A_HURRY } else { UPLOADS_AT_ONCE };
             let is_covered = reason != Reason::Bargain || saver.insurance.covers(0, bytes);
             let in_hand_bytes: u64 = saver.uploads.values().sum();
-            let most_bytes =
-                if yields && reason != Reason::Requested { YIELDING_BYTES } else { PARTS_AT_ONCE * part_bytes };
+            let is_dear = || self.held(query, output).is_some_and(|held| saver.is_dear_to_make(held));
+            let gives_way = yields && reason != Reason::Requested && !is_dear();
+            let most_bytes = if gives_way { YIELDING_BYTES } else { PARTS_AT_ONCE * part_bytes };
             let has_room = saver.uploads.len() < at_once && in_hand_bytes < most_bytes;
             if !has_room || !is_covered || !saver.pacer.allows(saver.bytes_per_s) {
                 break;
@@ -268,9 +278,9 @@ impl Worker {
         let life = self.risks().map(|risk| insurance.life(risk, unsaved_bytes)).min().unwrap_or_default();
 
         // What a blocked attempt waits for is being made, quite likely from outputs that leave through this worker's link.
-        let has_just_blocked = |job: &Job| job.blocked_since.is_some_and(|since| self.now - since < GIVE_WAY_FOR);
-        let recovering = self.queries.iter().filter(|(_, local)| local.jobs.values().any(has_just_blocked));
-        let recovering: Vec<_> = recovering.map(|(query, _)| query).collect();
+        // While nobody reads those, the link is idle, and the next loss is best met with more saved.
+        let is_read = self.is_being_read();
+        let is_recovering = |local: &LocalQuery| is_read && local.jobs.values().any(|job| job.blocked_since.is_some());
 
         let mut backlog = Vec::new();
         for (query, local, held) in unsaved.filter(|(.., held)| held.not_before <= self.now) {
@@ -285,7 +295,7 @@ impl Worker {
                 _ if age < least_age => continue,
                 // A slow store raises the price, but is also why a drain might not finish.
                 _ if needed && self.warned => Reason::WriteBehind,
-                _ if recovering.contains(&query) => continue,
+                _ if is_recovering(local) => continue,
                 _ if insurance.pays(held, age, life) => Reason::WriteBehind,
                 _ if insurance.is_bargain(held, age, needed, least_age) => Reason::Bargain,
                 _ => continue,
