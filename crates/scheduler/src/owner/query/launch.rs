@@ -248,7 +248,7 @@ impl Query {
         let history = |input: &StageState| input.history().expect("a ready stage's inputs have a history");
         let save_first = self.context().durability == Durability::WriteThrough
             || stage.exchange.saves_first()
-            || self.saves_before_report(shared.now, stage, id.task.index);
+            || self.choices(shared).saves_before_report(stage, id.task.index);
         let mut task = definition.tasks[id.task.index as usize].clone();
         if piece == Some(0) && Sabotage::Pieces.is_on(shared.settings.sabotage) {
             task.division.pieces *= 2;

@@ -87,7 +87,6 @@ mod restores;
 mod riding;
 mod search;
 mod settling;
-mod spares;
 mod speculation;
 mod stall;
 mod standing;
@@ -204,7 +203,6 @@ pub(super) struct Query {
     overlap_after: Duration,
     /// The stages that wait while a large shuffle of another branch is read.
     postponed: BTreeSet<StageId>,
-    spares: spares::Spares,
     latency: Latency,
     recorder: ProfileRecorder,
 }
@@ -253,7 +251,6 @@ impl Query {
             workload: Workload::new(&log.acceptance),
             postponed: BTreeSet::new(),
             first_slots: shared.fleet.placement.slots(),
-            spares: spares::Spares::default(),
             zone: None,
             spread: Spread::default(),
             overlap_after: shared.settings.overlap_after,

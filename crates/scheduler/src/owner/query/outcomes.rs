@@ -254,9 +254,6 @@ impl Query {
             self.shelve_if_paused(id);
         }
         self.write_off(shared, id, if returned { AttemptEnd::Returned } else { AttemptEnd::Failed });
-        if !returned && self.spares.give_up_for(id.task.stage) {
-            return self.doubt_worker(shared, worker, id.task, &failure);
-        }
         let retries = self.graph[id.task.stage].retries(id.task.index);
         if matches!(failure, Failure::OutOfMemory(_)) && retries.has_raised_spill_level(started) {
             return;
@@ -298,7 +295,7 @@ impl Query {
         if !is_under_way || self.graph.task(id.task).is_none() || !self.poison.note_panic(id) {
             return;
         }
-        if self.poison.has_too_many_panics(id.task) && !self.spares.remaking.contains(&id.task.stage) {
+        if self.poison.has_too_many_panics(id.task) {
             self.fail(shared, error.clone());
         } else {
             self.writer.confirm_by(Entry::Panicked(id));

@@ -1,4 +1,4 @@
-//! How a new owner carries on.
+//! What an owner leaves for its successors, and how a new owner carries on.
 //!
 //! The log gives it the stages, the choices and the published pages. Everything about single tasks it learns from the
 //! workers and from the store (see `search`), and adopts whatever belongs to the present history.
@@ -9,10 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptId, Entry, Epoch, Generation, Hold, Holding, Listing, NodeId, Output, Piece, QueryLog, Save, StageId,
-    ToWorker,
+    AttemptId, Entry, Epoch, Generation, Hold, Holding, Listing, NodeId, Output, Piece, QueryLog, Release, Save,
+    StageId, ToWorker,
 };
 
+use super::checkpoints::{self, Counts};
+use super::exchange::Winner;
 use super::flow::Flow;
 use super::homes;
 use super::{Phase, Query};
@@ -76,6 +78,46 @@ impl Adoption {
 }
 
 impl Query {
+    /// Adds to the next record what a successor could not find out by itself.
+    pub(super) fn checkpoint(&mut self, shared: &mut Shared) {
+        let counts = Counts { reruns: self.tasks_rerun(), attempts: self.attempts.total() };
+        let (age, at_once) = (self.recorder.age(shared.now), shared.leaving || self.writer.is_due());
+        let Some(due) = self.checkpoints.begin(shared.now, counts, age, self.is_admitted, at_once) else { return };
+        let is_hard_to_find = |hold, winner: &Winner| {
+            winner.output().pages.is_some() || (hold != Hold::Released && winner.is_left_to_store(&shared.fleet))
+        };
+        if (due.lists_saves && self.record_saved(is_hard_to_find)) || due.has_progress {
+            self.writer.push(Entry::Progress(self.stats()));
+            self.record_finished_stages();
+            self.record_releases(shared);
+            self.checkpoints.note_written(shared.now);
+        }
+    }
+
+    /// Returns whether there was anything to record.
+    pub(super) fn record_saved(&mut self, include: impl Fn(Hold, &Winner) -> bool) -> bool {
+        let outputs = self.graph.take_unrecorded(include);
+        let any = !outputs.is_empty();
+        if any {
+            self.writer.push(Entry::Saved(outputs));
+        }
+        any
+    }
+
+    fn record_releases(&mut self, shared: &mut Shared) {
+        let garbage =
+            if self.is_stale() { Vec::new() } else { checkpoints::garbage(shared, &self.graph, &self.search) };
+        let before = self.attempts.next(self.epoch());
+        for &stage in &garbage {
+            shared.counters.count(Event::SavesReleased);
+            self.graph[stage].give_up_saves(before);
+            self.search.forget_leads_of(stage);
+        }
+        if !garbage.is_empty() {
+            self.writer.push(Entry::Released(garbage.into_iter().map(|stage| Release { stage, before }).collect()));
+        }
+    }
+
     pub fn claiming(shared: &Shared, log: QueryLog, serial: u64) -> Self {
         let mut query = Self::from_log(shared, &log, log.epoch.next());
         if let Some(offer) = shared.pressure.offers().find(|offer| offer.query == log.id && offer.owner == log.owner) {

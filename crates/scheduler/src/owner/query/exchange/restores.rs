@@ -14,7 +14,7 @@ use std::time::Duration;
 use holdfast_protocol::{AttemptId, NodeId, Output, Save};
 
 use super::locations::BYTES_PER_STORE_READER;
-use super::{Exchange, TaskState};
+use super::{Demand, Exchange, TaskState};
 use crate::Time;
 use crate::owner::fleet::Fleet;
 use crate::policy::FEW_OUTPUTS;
@@ -23,6 +23,8 @@ use crate::policy::FEW_OUTPUTS;
 const RESTORE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// A few readers may make so many reads of a stage's saved outputs in all, however small those are.
 const FEW_DIRECT_READS: u64 = 512;
+/// So many reads take a store about a second, which is what a task gains by being made again in pieces.
+const MOST_READS_BY_PIECES: u64 = 2048;
 /// Outputs share a request if they lie within so many bytes of a bundle.
 const MOST_SHARED_BYTES: u64 = 1 << 20;
 /// A request takes as long as so many bytes do, however few it brings.
@@ -64,6 +66,8 @@ pub struct Load {
 #[derive(Debug, Default)]
 pub(super) struct Restores {
     is_on: bool,
+    /// How many reads of saved outputs the stage's readers have to make at the store, unless those are restored.
+    direct_reads: u64,
     /// The next is the last.
     queue: Vec<(RestorePriority, Save)>,
     /// The cost of the queue when it was made.
@@ -82,11 +86,20 @@ impl Exchange {
         self.restores.is_on
     }
 
+    /// Whether its readers may be cut into so many pieces. Each piece would ask the store for every output that only the
+    /// store has, and the whole fleet would wait for those requests.
+    pub fn serves_pieces(&self, pieces: u32) -> bool {
+        self.restores() || self.restores.direct_reads * u64::from(pieces) <= MOST_READS_BY_PIECES
+    }
+
     /// Queues the saved outputs that need a new holder, if each has at least `for_readers` readers left or direct reads would
     /// be costly. A holder with a notice still serves, so the next can be ready before it goes. Returns when to do this again.
     pub fn queue_restores(&mut self, now: Time, fleet: &Fleet, for_readers: u32) -> Option<Time> {
-        let is_on = self.demand.readers_per_output >= for_readers
-            || (self.demand.is_wanted && self.has_costly_direct_reads(fleet));
+        let Demand { is_wanted, readers_per_output, .. } = self.demand;
+        let left = self.winners().take_while(|_| is_wanted).filter(|it| it.is_left_to_store(fleet));
+        let (outputs, bytes) = left.fold((0, 0), |(outputs, bytes), it| (outputs + 1, bytes + it.output.stored_bytes));
+        self.restores.direct_reads = outputs * u64::from(readers_per_output);
+        let is_on = readers_per_output >= for_readers || (is_wanted && self.has_costly_direct_reads(outputs, bytes));
         let has_changed = std::mem::replace(&mut self.restores.is_on, is_on) != is_on;
         let Restores { queue, queued_bytes, under_way, held_bytes, .. } = &mut self.restores;
         (*queue, *queued_bytes, *held_bytes) = Default::default();
@@ -122,10 +135,8 @@ impl Exchange {
 
     /// Whether even a few readers would ask too much of the store: each has many outputs to read there, and those are so
     /// small that the requests cost more than the bytes, or the readers do not last long enough to make them.
-    fn has_costly_direct_reads(&self, fleet: &Fleet) -> bool {
-        let left = self.winners().filter(|it| it.is_left_to_store(fleet));
-        let (outputs, bytes) = left.fold((0, 0), |(outputs, bytes), it| (outputs + 1, bytes + it.output.stored_bytes));
-        let reads = outputs * u64::from(self.demand.readers_per_output);
+    fn has_costly_direct_reads(&self, outputs: u64, bytes: u64) -> bool {
+        let reads = self.restores.direct_reads;
         let are_many = reads > FEW_DIRECT_READS.max(u64::from(self.demand.readers) * FEW_OUTPUTS as u64);
         let are_small = bytes < reads * BYTES_PER_STORE_READER;
         match self.demand.loses_readers {

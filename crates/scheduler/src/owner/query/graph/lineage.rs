@@ -137,15 +137,9 @@ pub struct HoldChange {
 }
 
 impl Graph {
-    /// `open` are the stages that the planner may yet define readers of, and `spares` those that are to be whole although
-    /// nothing reads them now. `is_sought` says whether a task's output is being looked for in the store.
-    pub fn find_missing(
-        &mut self,
-        open: &BTreeSet<StageId>,
-        spares: &BTreeSet<StageId>,
-        fleet: &Fleet,
-        is_sought: impl Fn(TaskId) -> bool,
-    ) {
+    /// `open` are the stages that the planner may yet define readers of. `is_sought` says whether a task's output is being
+    /// looked for in the store.
+    pub fn find_missing(&mut self, open: &BTreeSet<StageId>, fleet: &Fleet, is_sought: impl Fn(TaskId) -> bool) {
         let mut demands = vec![Wanted::default(); self.stages.len()];
         // The planner may leave a stage behind that nothing reads. It must not keep asking for inputs that are gone.
         let mut is_read = vec![false; self.stages.len()];
@@ -157,7 +151,7 @@ impl Graph {
             stage.definition.inputs.iter().for_each(|input| is_read[input.index()] |= matters);
             // A choice needs every winner, whatever its readers want.
             let awaits_choice = matters && stage.is_volatile() && stage.choice.is_none();
-            if is_root || awaits_choice || spares.contains(&stage.id()) {
+            if is_root || awaits_choice {
                 demand.add(0..tasks as u32);
             }
             let to_come = if open.contains(&stage.id()) { stage.partitions() } else { 0 };
