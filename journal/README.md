@@ -201,6 +201,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Tightening the independent check](tighter-check.md)
 - [A soak, and what grew in it](soak.md)
 - [Seams for formats](seams-for-formats.md)
+- [CSV, JSON and text](text-tables.md)
 
 ## Users and operators
 - [Trino's protocol over durable pages](trino-protocol.md)

@@ -41,8 +41,7 @@ trait. It costs a virtual call for each file and column while a snapshot is buil
 
 A description claims no exact count or bound unless it says so, because a text format can only guess its rows.
 
-Still Parquet's alone: a folder takes every file for Parquet and packs its footers (`formats/folder/mod.rs`), and so does a Hive table
-(`formats/hive/definition.rs`). Head starts, reading ahead and Iceberg's deletes are part of its reader. A second format must apply deletes itself.
+[Text](text-tables.md) has since used both traits. Still Parquet's alone: a folder packs only footers (`formats/folder/mod.rs`). Head starts, reading ahead and Iceberg's deletes are part of its reader. A second format must apply deletes itself.
 
 ## Splits that are no files
 A handle is a `Format`, with its source and its text in the place of a file's URL. Making `Split` an enum would have changed the 17 files

@@ -89,7 +89,8 @@ def lakehouse(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lakehouse]:
         trino_server = small_trino(folder / "trino", {name: it | files for name, it in for_trino.items()})
         starting = [pool.submit(stack.enter_context, server) for server in (trino_server, rest, hive)]
         session = stack.enter_context(small_spark(folder / "spark", for_spark, hive.url))
-        cluster = stack.enter_context(Cluster(folder / "cluster", None, coordinator=DISTRIBUTE | {"catalog": catalogs}))
+        settings = DISTRIBUTE | {"catalog": catalogs, "external_location": tmp_path_factory.getbasetemp()}
+        cluster = stack.enter_context(Cluster(folder / "cluster", None, coordinator=settings))
         trino_url, *_ = [server.result() for server in starting]
         house = Lakehouse(session, trino_url, cluster.start(workers=2), hive)
         house.spark("CREATE NAMESPACE lake.db", "CREATE DATABASE db")

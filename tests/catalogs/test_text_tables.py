@@ -139,10 +139,41 @@ def test_each_partition_has_its_own_format(lakehouse, tmp_path):
     lakehouse.spark(
         "CREATE TABLE db.formats (id int, name string) PARTITIONED BY (n int) STORED AS TEXTFILE",
         "INSERT INTO db.formats PARTITION (n = 1) VALUES (1, 'text')",
-        "ALTER TABLE db.formats ADD PARTITION (n = 2)",
+        f"ALTER TABLE db.formats ADD PARTITION (n = 2) LOCATION 'file://{tmp_path}'",
         "ALTER TABLE db.formats PARTITION (n = 2) SET SERDEPROPERTIES ('field.delim' = ';')",
     )
-    (lakehouse.metastore.warehouse / "db.db/formats/n=2/a").write_text("2;semicolon;more\n")
+    (tmp_path / "a").write_text("2;semicolon;more\n")
     lakehouse.agree(lakehouse.trino, "TABLE metastore.db.formats", "SELECT name FROM metastore.db.formats WHERE id = 2")
     lakehouse.spark("ALTER TABLE db.formats ADD COLUMNS (later string)")
     assert not differences(lakehouse, "TABLE metastore.db.formats")
+
+
+@pytest.mark.parametrize(
+    ("options", "text"),
+    [
+        ("format = 'CSV', csv_separator = ';', skip_header_line_count = 1", 'a;b\n007;"x;y"\n'),
+        ("format = 'TEXTFILE', textfile_field_separator = '|', null_format = ''", "007|\n"),
+        ("format = 'JSON'", '{"a": "007"}\n'),
+        ("format = 'OPENX_JSON'", '{"B": 1}\n'),
+    ],
+)
+def test_trino_reads_a_table_that_holdfast_declares(lakehouse, tmp_path, options, text):
+    for partition in "day=2024-01-01", "day=2024-01-02", "day=__HIVE_DEFAULT_PARTITION__":
+        (tmp_path / partition).mkdir()
+        (tmp_path / partition / "a").write_text(text)
+    table, columns = f"metastore.db.{(name := next(NAMES))}", "a varchar COMMENT 'first', b varchar, day date"
+    options += f", partitioned_by = ARRAY['day'], external_location = 'file://{tmp_path}'"
+    lakehouse.holdfast(f"CREATE TABLE {table} ({columns}) WITH ({options})")
+    lakehouse.holdfast(sync := f"CALL metastore.system.sync_partition_metadata('db', '{name}', 'FULL')")
+    assert len(lakehouse.trino(f"TABLE {table}")) == 3 and "'first'" in str(
+        lakehouse.trino(f"SHOW CREATE TABLE {table}")
+    )
+    (tmp_path / "day=2024-01-02").rename(tmp_path / "day=2024-01-03")
+    lakehouse.holdfast(sync)
+    assert [str(day) for (day,) in lakehouse.trino(f'TABLE metastore.db."{name}$partitions"')][1:] == [
+        "2024-01-01",
+        "2024-01-03",
+    ]
+    lakehouse.agree(lakehouse.trino, f"TABLE {table}")
+    lakehouse.holdfast(f"DROP TABLE {table}")
+    assert [name] not in lakehouse.trino("SHOW TABLES FROM metastore.db") and len(list(tmp_path.glob("*/a"))) == 3

@@ -122,7 +122,11 @@ impl Catalogs {
         self.iter().any(|(catalog, _)| matters(&Alias::any_in(catalog, true)))
     }
 
-    async fn tables_at(&self, places: &[Place], matters: Matters<'_>) -> Result<HashMap<TableName, Vec<Alias>>> {
+    pub(crate) async fn tables_at(
+        &self,
+        places: &[Place],
+        matters: Matters<'_>,
+    ) -> Result<HashMap<TableName, Vec<Alias>>> {
         let mut found = Vec::new();
         for (name, catalog) in self.iter() {
             // Within a catalog of Iceberg tables, each has a folder to itself.

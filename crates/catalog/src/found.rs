@@ -53,7 +53,9 @@ impl Intent {
             (name, Found { location: None, uuid: Some(uuid.clone()) })
         };
         let uuid = match &self.operation {
-            Operation::Nothing | Operation::CreateSchema | Operation::DropSchema => return Vec::new(),
+            Operation::Nothing | Operation::CreateSchema | Operation::DropSchema | Operation::External(_) => {
+                return Vec::new();
+            }
             Operation::DropSchemaCascade(members) => {
                 return members.iter().map(|(name, member)| subject(name, &member.uuid)).collect();
             }

@@ -9,6 +9,7 @@
 mod aliases;
 mod catalog;
 mod catalogs;
+mod external_locations;
 mod found;
 mod metastore;
 mod server_locations;
@@ -19,6 +20,7 @@ mod write;
 pub use aliases::{Alias, Location, Matters};
 pub use catalog::Catalog;
 pub use catalogs::Catalogs;
+pub use external_locations::{ExternalLocations, named_place};
 pub use found::Found;
 pub use holdfast_connector::{
     Alteration, Automatic, ColumnChange, ColumnDefinition, ColumnLineage, DEFAULT_CATALOG, DEFAULT_SCHEMA, IfExists,

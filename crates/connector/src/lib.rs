@@ -24,8 +24,8 @@ pub use holdfast_tables::schema::MetadataColumn;
 pub use lineage::{ColumnLineage, Concerns, Lineage, Shift};
 pub use name::{AsOf, MetadataTable, Selection, TableName};
 pub use request::{
-    Alteration, Automatic, ColumnChange, ColumnDefinition, ColumnPosition, IfExists, Kind, Procedure, Property,
-    Request, TableDefinition,
+    Alteration, Automatic, ColumnChange, ColumnDefinition, ColumnPosition, IfExists, Kind, PartitionSync, Procedure,
+    Property, Request, TableDefinition,
 };
 pub use snapshot::SnapshotIdentity;
 pub use statistics::ExactStatistic;

@@ -29,6 +29,8 @@ pub enum Request {
         adds_rows: bool,
     },
     Truncate,
+    /// `sync_partition_metadata`.
+    SyncPartitions(PartitionSync),
     Alter {
         /// `None` for a comment on a column, which may be a table's or a view's.
         kind: Option<Kind>,
@@ -59,6 +61,15 @@ pub enum IfExists {
     Replace,
 }
 
+/// How a table's partitions in a metastore are made to agree with its folders.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PartitionSync {
+    pub adds: bool,
+    pub drops: bool,
+    /// Whether a folder may spell a column's name in any capitals.
+    pub any_case: bool,
+}
+
 impl Request {
     /// Whether it has `IF EXISTS` or `IF NOT EXISTS`.
     pub fn is_lenient(&self) -> bool {
@@ -69,7 +80,9 @@ impl Request {
             | Self::Drop { if_exists: lenient, .. }
             | Self::Rename { if_exists: lenient, .. } => lenient,
             Self::CreateTable { if_exists, .. } | Self::CreateView { if_exists, .. } => if_exists == IfExists::Keep,
-            Self::Insert | Self::Execute(_) | Self::ChangeRows { .. } | Self::Truncate => false,
+            Self::Insert | Self::Execute(_) | Self::ChangeRows { .. } | Self::Truncate | Self::SyncPartitions(_) => {
+                false
+            }
         }
     }
 }

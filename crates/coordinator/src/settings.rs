@@ -58,6 +58,11 @@ pub struct Settings {
     #[arg(long, value_name = "CATALOG[.SCHEMA[.TABLE]]", value_delimiter = ';')]
     pub assume_unshared: Vec<String>,
 
+    /// A folder or a prefix in a bucket, below which SQL may name the external_location of a table. By default it may name
+    /// none. Repeat it, or put ; between several.
+    #[arg(long, value_name = "URL", value_delimiter = ';', value_parser = holdfast_store::Address::parse)]
+    pub external_location: Vec<holdfast_store::Address>,
+
     /// How long the files that a DROP or an expiry frees wait before they are deleted, in case another engine is importing
     /// them. An expiry waits no longer than its threshold. By default an hour, or a quarter of --retention-seconds if that is less.
     #[arg(long, value_name = "SECONDS")]

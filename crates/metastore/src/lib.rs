@@ -1,4 +1,4 @@
-//! Who knows a catalog's tables, and where each is: the trait, and the kinds that are only read.
+//! Who knows a catalog's tables, and where each is: the trait, and the kinds that take no commits.
 //!
 //! A metastore deals in names and pointers, in its own spelling. It never reads a table's files. The kinds that take commits,
 //! REST catalogs and warehouses, are in `holdfast_catalog`.
@@ -6,6 +6,7 @@
 pub mod aws;
 pub mod breaker;
 mod catalog_url;
+mod external;
 mod folder;
 mod glue;
 mod hive;
@@ -24,6 +25,7 @@ use holdfast_tables::error::Result;
 use holdfast_tables::vended::{Vended, Wanted};
 
 pub use self::catalog_url::CatalogUrl;
+pub use self::external::ExternalTables;
 pub use self::folder::FolderOfTables;
 pub use self::glue::Glue;
 pub use self::hive::HiveMetastore;
@@ -76,6 +78,11 @@ pub trait Metastore: Debug + Send + Sync {
 
     /// Its root, if only Holdfast writes its tables. Holdfast imports no file, so each has only what lies in its own location.
     fn closed_root(&self) -> Option<&Address> {
+        None
+    }
+
+    /// Present if SQL may declare tables in it over files that are there.
+    fn external_tables(&self) -> Option<&dyn ExternalTables> {
         None
     }
 

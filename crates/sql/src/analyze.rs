@@ -251,6 +251,12 @@ async fn analyze_write(
         let ((mut plan, compacted), write) = (planned?, request.write.as_ref().expect("the caller has checked"));
         if !write.runs_its_query() {
             plan.take_layout();
+        } else if matches!(write.action, WriteAction::CreateTable(_))
+            && plan.changes_anything()
+            && plan.layout().is_none()
+        {
+            let refusal = SqlError::not_supported(write.name.span(), "writing rows to an external table");
+            return Err(refusal.render(&request.sql));
         }
         let finish = |bound: Result<Bound, SqlError>| {
             answer(&request, bound.map_err(|error| error.render(&request.sql))?, &pinned, &context, capacity)

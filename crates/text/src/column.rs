@@ -108,7 +108,7 @@ impl Record {
     }
 
     pub fn push_nulls(&mut self) {
-        self.members.iter_mut().for_each(|member| member.column.push(Value::Null));
+        self.members.iter_mut().for_each(|member| member.column.push_null());
     }
 
     pub fn finish(&mut self) -> Result<Vec<ArrayRef>, ArrowError> {
@@ -145,27 +145,31 @@ impl Column {
         Self { data_type: data_type.clone(), nulls: NullBufferBuilder::new(0), values }
     }
 
-    #[inline]
+    /// Inlined, a value whose kind the caller knows is never built.
+    #[inline(always)]
     pub fn push(&mut self, value: Value<'_>) {
-        match (&mut self.values, value) {
-            (Values::Integers(values), Value::Integer(value)) => values.push(value),
-            (Values::Floats(values), Value::Float(value)) => values.push(value),
-            (Values::Texts(values, length), Value::Text(text)) => {
-                let end = length.and_then(|length| text.char_indices().nth(length as usize));
-                values.append_value(end.map_or(&*text, |(end, _)| &text[..end]));
-            }
-            (Values::Booleans(values), Value::Boolean(value)) => values.push(value),
-            (Values::Decimals(values), Value::Decimal(value)) => values.push(value),
-            (Values::Bytes(values), Value::Bytes(value)) => values.append_value(value),
-            (_, value) => {
-                assert!(value == Value::Null, "a value was parsed for another type than {}", self.data_type);
-                return self.push_null();
-            }
+        match (value, &mut self.values) {
+            (Value::Null, _) => return self.push_null(),
+            (Value::Text(text), _) => return self.push_text(&text),
+            (Value::Integer(value), Values::Integers(values)) => values.push(value),
+            (Value::Float(value), Values::Floats(values)) => values.push(value),
+            (Value::Boolean(value), Values::Booleans(values)) => values.push(value),
+            (Value::Decimal(value), Values::Decimals(values)) => values.push(value),
+            (Value::Bytes(value), Values::Bytes(values)) => values.append_value(value),
+            _ => unreachable!("a value was parsed for another type"),
         }
         self.nulls.append_non_null();
     }
 
-    fn push_null(&mut self) {
+    #[inline]
+    pub fn push_text(&mut self, text: &str) {
+        let Values::Texts(values, length) = &mut self.values else { unreachable!("the column has no text") };
+        let end = length.and_then(|length| text.char_indices().nth(length as usize));
+        values.append_value(end.map_or(text, |(end, _)| &text[..end]));
+        self.nulls.append_non_null();
+    }
+
+    pub fn push_null(&mut self) {
         match &mut self.values {
             Values::Booleans(values) => values.push(false),
             Values::Integers(values) => values.push(0),

@@ -215,6 +215,9 @@ impl Catalog {
 
     /// For a write that has ended with a certain outcome.
     pub async fn tidy(&self, intent: &Intent, ended: Ended<'_>, queries: &dyn Queries) -> Result<()> {
+        if self.metastore.external_tables().is_some() {
+            return Ok(());
+        }
         let gate = Gate { is_due: ended.is_due, ..self.gate(queries) };
         self.writable(&intent.catalog)?.tidy(intent, ended, &self.readers.storage, gate).await
     }

@@ -181,8 +181,10 @@ impl Catalog {
 
     pub(super) async fn commit_to_metastore(&self, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
         let intent = commit.intent;
-        if matches!(intent.operation, Operation::Nothing) {
-            return Ok(Verdict::Skipped.into());
+        match &intent.operation {
+            Operation::Nothing => return Ok(Verdict::Skipped.into()),
+            Operation::External(change) => return Box::pin(self.commit_external(commit, change)).await,
+            _ => {}
         }
         let metastore = self.writable(&intent.catalog)?;
         let locks = metastore.locks(intent).await?;

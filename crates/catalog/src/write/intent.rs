@@ -12,13 +12,14 @@ use holdfast_tables::error::{Result, internal};
 use iceberg::spec::{FormatVersion, PartitionSpec, Schema, SortField, Type};
 use serde::{Deserialize, Serialize};
 
-use super::Alteration;
+use super::external::ExternalChange;
 use super::rows::RowChange;
 use super::ticket::Ticket;
 use super::upkeep::{OrphanRemoval, Upkeep};
-use crate::TableName;
+use super::{Alteration, Fingerprint};
 use crate::iceberg::TableMetadata;
 use crate::view::{ViewComment, ViewMetadata};
+use crate::{Request, TableName};
 
 pub(crate) const SHORT_TOKEN_DIGITS: usize = 16;
 
@@ -82,6 +83,8 @@ pub(crate) enum Operation {
         to_name: String,
     },
     RemoveOrphans(OrphanRemoval),
+    /// In a Hive Metastore or Glue.
+    External(ExternalChange),
 }
 
 /// A name may be given to another table while a statement runs. The statement still means the one that it found.
@@ -188,6 +191,26 @@ impl Intent {
         format!("{:032x}", rand::random::<u128>())
     }
 
+    /// One that does nothing so far, in a catalog that keeps no log.
+    pub(crate) fn new(name: &TableName, request: &Request, fingerprint: Option<&Fingerprint>) -> Self {
+        Self {
+            token: Self::new_token(),
+            catalog: name.catalog.clone(),
+            schema: name.schema.clone(),
+            name: name.table.clone(),
+            position: 0,
+            previous: None,
+            root: None,
+            operation: Operation::Nothing,
+            is_lenient: request.is_lenient(),
+            uses_private_names: true,
+            logs_requests: true,
+            has_upkeep: false,
+            fingerprint: fingerprint.map(Fingerprint::for_summary),
+            earlier_count: None,
+        }
+    }
+
     pub(crate) fn short_token(&self) -> &str {
         &self.token[..SHORT_TOKEN_DIGITS]
     }
@@ -227,7 +250,7 @@ impl Intent {
         let (schema, name) = match &self.operation {
             Operation::Rename { to_schema, to_name, .. } => (to_schema, to_name),
             Operation::Write(write) if matches!(write.base, Base::New(_)) => (&self.schema, &self.name),
-            Operation::PutView { .. } => (&self.schema, &self.name),
+            Operation::PutView { .. } | Operation::External(ExternalChange::Create(_)) => (&self.schema, &self.name),
             _ => return None,
         };
         Some(TableName::new(&self.catalog, &schema.to_lowercase(), &name.to_lowercase()))

@@ -12,6 +12,7 @@ mod collect;
 mod commit;
 mod definition;
 mod evolution;
+mod external;
 mod files;
 mod fingerprint;
 pub(crate) mod gate;

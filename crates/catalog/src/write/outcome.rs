@@ -76,7 +76,14 @@ impl Catalog {
         metastore: &dyn Writable,
         request: &Fingerprint,
     ) -> Result<Option<u64>> {
-        let Some(witness) = &self.witness else { return metastore.earlier_count(request).await };
+        match self.witness {
+            Some(_) => self.witnessed_count(request).await,
+            None => metastore.earlier_count(request).await,
+        }
+    }
+
+    pub(super) async fn witnessed_count(&self, request: &Fingerprint) -> Result<Option<u64>> {
+        let Some(witness) = &self.witness else { return Ok(None) };
         match witness.step_of_request(request).await {
             Some(Step::Committed { rows }) => Ok(Some(rows.unwrap_or(0))),
             Some(Step::Skipped) => Ok(Some(0)),
@@ -137,6 +144,9 @@ impl Catalog {
     /// Keeps every other history from committing a statement that this ledger has ended without a commit.
     pub async fn rule_out(&self, intent: &Intent, query: &QueryId) -> Result<()> {
         tokio::join!(self.remove_ticket(intent), self.record_giving_up(intent));
+        if self.metastore.external_tables().is_some() {
+            return Ok(());
+        }
         self.writable(&intent.catalog)?.rule_out(intent, query).await.map(drop)
     }
 

@@ -20,6 +20,7 @@ use super::upkeep::Switches;
 use super::{Alteration, alter, manifests, replace};
 use super::{Base, ColumnDefinition, Intent, Kind, Layout, Operation, Relation, TableDefinition, TableWrite, Writable};
 use crate::catalog::meant;
+use crate::hive::external_location;
 use crate::iceberg::sql_types::to_iceberg;
 use crate::iceberg::{TableMetadata, Update};
 use crate::metastore::refuse_overlap;
@@ -43,6 +44,9 @@ impl Catalog {
         mut request: Request,
         fingerprint: Option<&Fingerprint>,
     ) -> Result<Plan> {
+        if self.metastore.external_tables().is_some() {
+            return Box::pin(self.plan_external(name, request, fingerprint)).await;
+        }
         let metastore = self.writable(&name.catalog)?;
         let indexed = OptionFuture::from(fingerprint.map(|it| self.count_of_earlier_run(metastore, it)));
         let (found, position, indexed) = tokio::join!(self.look_up(metastore, name), metastore.position(), indexed);
@@ -58,23 +62,17 @@ impl Catalog {
             _ => None,
         };
         let intent = Intent {
-            token: Intent::new_token(),
-            catalog: name.catalog.clone(),
             schema,
             name: table,
             position,
             previous,
             root: metastore.root(),
-            operation: Operation::Nothing,
-            is_lenient: request.is_lenient(),
-            uses_private_names: true,
-            logs_requests: true,
             has_upkeep: self.upkeep.may_be_on_after(&request, found.as_ref()),
-            fingerprint: fingerprint.map(Fingerprint::for_summary),
             earlier_count: match in_snapshot {
                 Some(count) => Some(count),
                 None => indexed.transpose()?.flatten(),
             },
+            ..Intent::new(name, &request, fingerprint)
         };
         if intent.earlier_count.is_some() {
             return Ok(Plan { intent, layout: None });
@@ -197,6 +195,10 @@ impl Planner<'_> {
                 true => self.metastore.check_safe_to_rename_or_drop().await.map(|()| Operation::DropSchema),
                 false => forestalled(intent.missing_schema(&intent.schema)),
             },
+            (Request::CreateTable { definition, .. }, _) if external_location(&definition)?.is_some() => {
+                Err(unsupported("only a table in a Hive Metastore or Glue can have an external_location"))
+            }
+            (Request::SyncPartitions(_), _) => Err(unsupported("only a Hive table has partitions to synchronize")),
             (Request::CreateTable { definition, .. }, None) => self.create_table(&definition).await,
             (Request::CreateTable { definition, if_exists: IfExists::Replace }, Some(Relation::Table(metadata))) => {
                 self.replace_table(&definition, &metadata)

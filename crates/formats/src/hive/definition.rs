@@ -9,7 +9,7 @@ use holdfast_tables::text::HiveLines;
 use object_store::ListResult;
 use serde_json::Value;
 
-use super::Partitions;
+use super::{Partitions, TOKEN_PARAMETER};
 use crate::Definition;
 use crate::iceberg::IcebergTable;
 
@@ -28,8 +28,10 @@ pub struct Column {
 pub struct Folder {
     pub location: String,
     pub input_format: String,
+    pub output_format: String,
     pub serde: String,
     pub serde_parameters: HashMap<String, String>,
+    pub is_bucketed: bool,
     /// A partition's `numFiles`, which may be stale.
     pub counted_files: Option<usize>,
 }
@@ -38,6 +40,8 @@ pub struct Folder {
 pub struct Description {
     /// With its schema, for errors.
     pub name: String,
+    /// When it was made, in the metastore's own form.
+    pub created: String,
     pub kind: String,
     pub parameters: HashMap<String, String>,
     pub columns: Vec<Column>,
@@ -77,6 +81,16 @@ impl Description {
             }
             None => Definition::Hive(Box::new(HiveTable { description: self, partitions, options })),
         })
+    }
+
+    /// What tells it from an earlier or a later table of the same name.
+    pub fn identity(&self) -> String {
+        format!(
+            "{} {} {}",
+            self.created,
+            self.folder.location,
+            self.parameters.get(TOKEN_PARAMETER).map_or("", String::as_str)
+        )
     }
 
     /// Fails unless it can be read rightly as a Hive table.

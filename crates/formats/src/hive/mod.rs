@@ -1,10 +1,12 @@
 //! Hive's tables: a metastore has their columns and partitions, and each partition is a folder of Parquet or text files.
 
+mod declaration;
 mod definition;
 mod moves;
 mod parents;
 mod serde;
 mod snapshot;
+mod sync;
 mod types;
 
 use std::sync::Arc;
@@ -19,6 +21,7 @@ use holdfast_tables::footer::Footers;
 use moka::future::Cache;
 use tokio::sync::Semaphore;
 
+pub use self::declaration::{Declaration, DeclaredColumn, EXTERNAL_TABLE, TOKEN_PARAMETER, external_location};
 pub use self::definition::{Column, Description, Folder, HiveOptions, HiveTable};
 use self::moves::Moves;
 use self::snapshot::HiveSnapshot;

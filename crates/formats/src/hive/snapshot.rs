@@ -29,7 +29,7 @@ use tokio::sync::{Mutex, OnceCell};
 
 use super::parents::Parents;
 use super::serde::{CSV_SERDE, Formats};
-use super::{CONCURRENT_READS, Column, Folder, Hive, HiveTable, Partition, types};
+use super::{CONCURRENT_READS, Column, Folder, Hive, HiveTable, Partition, TOKEN_PARAMETER, types};
 use crate::folder::{self, FolderSnapshot, Listing, SinkLog};
 use crate::listings::{packed, spread};
 use crate::off_thread::off_thread;
@@ -318,7 +318,20 @@ impl Snapshot for HiveSnapshot {
             false => self.table.partitions.folders(&all).await?,
         };
         let is_outside = |folder: &Folder| !Path::new(&folder.location).starts_with(self.table.description.root());
-        Ok(folders.into_iter().flatten().filter(is_outside).filter_map(|it| parse_address(&it.location).ok()).collect())
+        // A folder that a user has named in SQL may be another table's in the same metastore.
+        let named = self
+            .table
+            .description
+            .parameters
+            .contains_key(TOKEN_PARAMETER)
+            .then(|| self.table.description.folder.clone());
+        Ok(folders
+            .into_iter()
+            .flatten()
+            .filter(is_outside)
+            .chain(named)
+            .filter_map(|it| parse_address(&it.location).ok())
+            .collect())
     }
 
     async fn metadata_table(&self, kind: MetadataTable) -> Result<Option<RecordBatch>> {

@@ -59,6 +59,25 @@ impl Client {
         }
     }
 
+    /// Calls a method that changes something, once. An error is retryable if the call may have been carried out. The
+    /// exception with the id `harmless` counts as success.
+    pub async fn change(&self, method: &str, arguments: Arguments<'_>, harmless: Option<i16>) -> Result<()> {
+        let (call, _turn) = (encode_call(method, arguments), self.turns.acquire().await);
+        // An idle connection may have been closed, which would leave the outcome in doubt. The caller has just read the table.
+        let reply = async { self.exchange_on(self.connect(self.preferred.load(Relaxed)).await?, &call).await };
+        let reply = reply.await.map_err(|error| self.unavailable(&error.to_string()))?;
+        let Value::Struct(mut fields) = reply else { unreachable!("a reply is a struct") };
+        // Or there would be one more for each change.
+        self.idle.lock().truncate(CONNECTIONS);
+        match fields.pop().filter(|(id, _)| *id != 0 && Some(*id) != harmless) {
+            Some((_, exception)) => {
+                let message = format!("the metastore of {} refuses: {:.500}", self.name, exception.field(1).text());
+                Err(QueryError::new(ErrorCode::InvalidQuery, message))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// An idle connection may have been closed meanwhile, so its failure is only a reason to make a new one.
     async fn exchange(&self, call: &[u8]) -> io::Result<Value> {
         let _turn = self.turns.acquire().await;
@@ -72,18 +91,19 @@ impl Client {
         let mut outcome = Err(io::ErrorKind::NotConnected.into());
         let first = self.preferred.load(Relaxed);
         for server in (first..self.servers.len()).chain(0..first) {
-            outcome = async {
-                let connection = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.servers[server])).await??;
-                connection.set_nodelay(true)?;
-                self.exchange_on(BufReader::new(connection), call).await
-            }
-            .await;
+            outcome = async { self.exchange_on(self.connect(server).await?, call).await }.await;
             if outcome.is_ok() {
                 self.preferred.store(server, Relaxed);
                 break;
             }
         }
         outcome
+    }
+
+    async fn connect(&self, server: usize) -> io::Result<BufReader<TcpStream>> {
+        let connection = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.servers[server])).await??;
+        connection.set_nodelay(true)?;
+        Ok(BufReader::new(connection))
     }
 
     async fn exchange_on(&self, mut connection: BufReader<TcpStream>, call: &[u8]) -> io::Result<Value> {

@@ -1,6 +1,7 @@
 //! A Hive Metastore, of version 2.3 or later, over plain Thrift. The numbers here are the ids of fields in its interface.
 
 mod client;
+mod external;
 mod thrift;
 
 use std::collections::HashMap;
@@ -16,7 +17,7 @@ use self::client::Client;
 use self::thrift::Argument::{Short, Struct, Text, Texts};
 use self::thrift::Value;
 use super::options::Options;
-use super::{Definition, Metastore};
+use super::{Definition, ExternalTables, Metastore};
 use crate::CatalogUrl;
 
 const DEFAULT_PORT: u16 = 9083;
@@ -46,6 +47,10 @@ impl Metastore for HiveMetastore {
         "hive"
     }
 
+    fn external_tables(&self) -> Option<&dyn ExternalTables> {
+        Some(self)
+    }
+
     async fn schemas(&self) -> Result<Vec<String>> {
         Ok(self.client.call("get_all_databases", &[], None).await?.map(|names| names.texts()).unwrap_or_default())
     }
@@ -69,6 +74,7 @@ impl Metastore for HiveMetastore {
         let table = result.field(1);
         let description = Description {
             name: format!("{schema}.{name}"),
+            created: table.field(4).number().to_string(),
             kind: table.field(12).text(),
             parameters: table.field(9).properties(),
             columns: columns(table.field(7).field(1)),
@@ -154,6 +160,8 @@ fn folder(descriptor: &Value) -> Folder {
     Folder {
         location,
         input_format,
+        output_format: descriptor.field(4).text(),
+        is_bucketed: !descriptor.field(8).items().is_empty(),
         serde: serde.field(2).text(),
         serde_parameters: serde.field(3).properties(),
         counted_files: None,

@@ -37,6 +37,13 @@ pub enum Argument<'a> {
     Text(&'a str),
     Texts(&'a [&'a str]),
     Struct(Arguments<'a>),
+    Flag(bool),
+    Int(i32),
+    TextList(&'a [String]),
+    Properties(Vec<(&'a String, &'a String)>),
+    /// A struct that owns its fields, and a list of such.
+    Record(Vec<(i16, Argument<'a>)>),
+    Records(Vec<Vec<(i16, Argument<'a>)>>),
 }
 
 /// Values of other types are passed over.
@@ -63,6 +70,10 @@ impl Value {
 
     pub fn text(&self) -> String {
         if let Self::Text(text) = self { text.clone() } else { String::new() }
+    }
+
+    pub fn number(&self) -> i64 {
+        if let Self::Number(number) = self { *number } else { 0 }
     }
 
     pub fn items(&self) -> &[Self] {
@@ -94,22 +105,37 @@ fn put_struct(bytes: &mut Vec<u8>, fields: Arguments) {
         bytes.put_u8(match value {
             Argument::Short(_) => I16,
             Argument::Text(_) => STRING,
-            Argument::Texts(_) => LIST,
-            Argument::Struct(_) => STRUCT,
+            Argument::Texts(_) | Argument::TextList(_) | Argument::Records(_) => LIST,
+            Argument::Struct(_) | Argument::Record(_) => STRUCT,
+            Argument::Flag(_) => BOOL,
+            Argument::Int(_) => I32,
+            Argument::Properties(_) => MAP,
         });
         bytes.put_i16(*id);
         match value {
             Argument::Short(number) => bytes.put_i16(*number),
             Argument::Text(text) => put_text(bytes, text),
-            Argument::Texts(texts) => {
-                bytes.put_u8(STRING);
-                bytes.put_u32(texts.len() as u32);
-                texts.iter().for_each(|text| put_text(bytes, text));
-            }
+            Argument::Texts(texts) => put_list(bytes, &[STRING], texts, |bytes, text| put_text(bytes, text)),
+            Argument::TextList(texts) => put_list(bytes, &[STRING], texts, |bytes, text| put_text(bytes, text)),
             Argument::Struct(fields) => put_struct(bytes, fields),
+            Argument::Record(fields) => put_struct(bytes, fields),
+            Argument::Records(all) => put_list(bytes, &[STRUCT], all, |bytes, fields| put_struct(bytes, fields)),
+            Argument::Flag(flag) => bytes.put_u8((*flag).into()),
+            Argument::Int(number) => bytes.put_i32(*number),
+            Argument::Properties(pairs) => put_list(bytes, &[STRING, STRING], pairs, |bytes, (name, value)| {
+                put_text(bytes, name);
+                put_text(bytes, value);
+            }),
         }
     }
     bytes.put_u8(STOP);
+}
+
+/// A map is written like a list, but with the types of its keys and of its values.
+fn put_list<T>(bytes: &mut Vec<u8>, types: &[u8], items: &[T], put: impl Fn(&mut Vec<u8>, &T)) {
+    bytes.put_slice(types);
+    bytes.put_u32(items.len() as u32);
+    items.iter().for_each(|item| put(bytes, item));
 }
 
 fn put_text(bytes: &mut Vec<u8>, text: &str) {

@@ -9,6 +9,7 @@ pub mod properties;
 pub mod session;
 mod show;
 mod show_stats;
+mod sync_partitions;
 mod upkeep;
 mod validate;
 pub(crate) mod write;
@@ -99,7 +100,9 @@ fn request(statement: Statement, sql: &str, context: &Context) -> Result<Request
         Statement::Write(write, None) => {
             Ok(Request { write: Some(write), ..run(resolve(write::COUNT, context)?.query) })
         }
-        Statement::Call(call) if let Some(write) = upkeep::write_of(&call) => {
+        Statement::Call(call)
+            if let Some(write) = upkeep::write_of(&call).or_else(|| sync_partitions::write_of(&call)) =>
+        {
             request(Statement::Write(write.map_err(|error| error.render(sql))?.into(), None), sql, context)
         }
         Statement::Call(call) => Err(procedure::unknown(&call).render(sql)),

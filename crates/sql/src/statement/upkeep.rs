@@ -98,7 +98,11 @@ pub(super) fn write_of(call: &ProcedureCall) -> Option<Result<Write>> {
 }
 
 /// The value of an argument, if that is given. It must be a literal that `parse` takes.
-fn constant<T>(given: Option<&Expr>, expected: &str, parse: impl Fn(&str) -> Option<T>) -> Result<Option<T>> {
+pub(super) fn constant<T>(
+    given: Option<&Expr>,
+    expected: &str,
+    parse: impl Fn(&str) -> Option<T>,
+) -> Result<Option<T>> {
     let Some(Expr { kind, span }) = given else { return Ok(None) };
     let value = match kind {
         ExprKind::Literal(Literal::String(text) | Literal::Typed(_, text)) => parse(text),

@@ -150,6 +150,7 @@ impl Write {
                 Request::Alter { kind, if_exists, alteration: alteration.map_type(type_of)? }
             }
             WriteAction::Insert { .. } => Request::Insert,
+            WriteAction::Execute(call) if call.syncs_partitions() => Request::SyncPartitions(call.partition_sync()?),
             WriteAction::Execute(execution) => Request::Execute(execution.resolve()?),
             WriteAction::ChangeRows(changes) => {
                 Request::ChangeRows { adds_rows: changes.has(RowAction::Insert) || changes.has(RowAction::Update) }

@@ -184,9 +184,10 @@ fn refuse_second_header(first: &Kept, others: &[Observed], rows: usize) -> Resul
     // One word among numbers, in a row that is otherwise filled, is more likely a code.
     let stands_out = misfits > 1 || (misfits == 1 && (typed > 1 || first.cells.iter().any(String::is_empty)));
     match rows > 2 && stands_out && !has_digits && cells.flatten().all(|fits| !fits) {
-        true => {
-            Err(Fault::new(first.at, "it looks like a second header, or a row of units; keep only one line of names"))
-        }
+        true => Err(Fault::new(
+            first.at,
+            "it looks like a second header, or a row of units; keep one line of names, with no title above it",
+        )),
         false => Ok(()),
     }
 }

@@ -6,7 +6,7 @@ use std::io::Read;
 use holdfast_tables::text::CsvDialect;
 use simd_csv::{ZeroCopyByteRecord, ZeroCopyReaderBuilder};
 
-use crate::column::{Record, Value, Values};
+use crate::column::{Record, Values};
 use crate::fault::Fault;
 use crate::framing::{QUOTE, swap_line_ends};
 use crate::values::exact;
@@ -27,24 +27,51 @@ impl<'a> Row<'a> {
         self.fields.len()
     }
 
-    /// `None` if it is empty and not in quotes.
-    #[inline]
-    pub fn get(&self, position: usize) -> Option<Cow<'a, str>> {
-        let bytes = self.fields.get(position)?;
+    /// The field as it is written.
+    #[inline(always)]
+    fn raw(&self, position: usize) -> &'a str {
+        let Some(bytes) = self.fields.get(position) else { return "" };
         let start = bytes.as_ptr().addr() - self.fields.as_slice().as_ptr().addr();
-        let mut text = &self.line[start..self.line.len().min(start + bytes.len())];
-        if self.dialect.is_spaced {
-            text = text.strip_prefix(' ').unwrap_or(text);
+        let text = &self.line[start..self.line.len().min(start + bytes.len())];
+        if self.dialect.is_spaced { text.strip_prefix(' ').unwrap_or(text) } else { text }
+    }
+
+    /// `None` if it is empty and not in quotes.
+    pub fn get(&self, position: usize) -> Option<Cow<'a, str>> {
+        let (raw, mut buffer) = (self.raw(position), String::new());
+        let value = self.value(raw, &mut buffer).len();
+        (!raw.is_empty())
+            .then(|| if buffer.is_empty() { raw[(raw.len() - value) / 2..][..value].into() } else { buffer.into() })
+    }
+
+    /// A field without its quotes. If that takes more than cutting them off, it is made in `buffer`.
+    #[inline(always)]
+    fn value<'b>(&self, raw: &'b str, buffer: &'b mut String) -> &'b str {
+        match raw.as_bytes() {
+            [QUOTE, .., QUOTE] => self.unescaped(&raw[1..raw.len() - 1], buffer),
+            _ if self.dialect.has_bare_returns => self.unescaped(raw, buffer),
+            _ => raw,
         }
-        let value = match text.as_bytes() {
-            [] => return None,
-            [QUOTE, within @ .., QUOTE] if within.contains(&QUOTE) => {
-                text[1..text.len() - 1].replace("\"\"", "\"").into()
-            }
-            [QUOTE, .., QUOTE] => Cow::from(&text[1..text.len() - 1]),
-            _ => text.into(),
-        };
-        Some(if self.dialect.has_bare_returns { restored(value) } else { value })
+    }
+
+    fn unescaped<'b>(&self, text: &'b str, buffer: &'b mut String) -> &'b str {
+        let doubled = memchr::memchr_iter(QUOTE, text.as_bytes()).take_while(|_| self.dialect.has_quotes).step_by(2);
+        let mut start = 0;
+        buffer.clear();
+        for first in doubled {
+            buffer.push_str(&text[start..first]);
+            start = first + 1;
+        }
+        if start == 0 && !self.dialect.has_bare_returns {
+            return text;
+        }
+        buffer.push_str(&text[start..]);
+        if self.dialect.has_bare_returns {
+            let mut bytes = std::mem::take(buffer).into_bytes();
+            swap_line_ends(&mut bytes);
+            buffer.push_str(&String::from_utf8_lossy(&bytes));
+        }
+        buffer
     }
 
     /// Whether it is one of a spreadsheet's empty rows.
@@ -52,13 +79,6 @@ impl<'a> Row<'a> {
     fn is_blank(&self) -> bool {
         self.line.bytes().all(|byte| byte == self.dialect.separator || byte == b' ')
     }
-}
-
-#[cold]
-fn restored(value: Cow<'_, str>) -> Cow<'_, str> {
-    let mut bytes = value.into_owned().into_bytes();
-    swap_line_ends(&mut bytes);
-    String::from_utf8_lossy(&bytes).into_owned().into()
 }
 
 /// Gives each row that is not blank to `read`, with its position in `text`, which has only whole records.
@@ -96,7 +116,8 @@ pub fn check_row(row: &Row<'_>, names: &[String]) -> Result<(), String> {
         return Err(format!("its field {} has a value, but no name in the header", position + 1));
     }
     let is_name = |(position, name): (usize, &String)| {
-        row.get(position).unwrap_or_default().trim_ascii() == name || name == "_col0"
+        let raw = row.raw(position);
+        name == "_col0" || (raw.len() >= name.len() && raw.trim_matches('"').trim_ascii() == name)
     };
     if names.len() > 1 && names.iter().enumerate().all(is_name) {
         return Err("it repeats the header, as if files had been joined; remove it".into());
@@ -105,20 +126,19 @@ pub fn check_row(row: &Row<'_>, names: &[String]) -> Result<(), String> {
 }
 
 pub fn decode(text: &str, dialect: &CsvDialect, record: &mut Record) -> Result<usize, Fault> {
-    let mut rows = 0;
+    let (mut rows, mut buffer) = (0, String::new());
     for_each_row(text, dialect, |_, row| {
         check_row(row, &record.keys)?;
         for member in &mut record.members {
-            let data_type = &member.column.data_type;
-            let value = match (row.get(member.position), &member.column.values) {
-                (None, _) => Value::Null,
-                (Some(text), Values::Texts(..)) => Value::Text(text),
-                (Some(text), _) => match text.trim_ascii() {
-                    "" => Value::Null,
-                    text => exact::parse(text, data_type).ok_or_else(|| member.blame(&exact::misfit(data_type)))?,
-                },
-            };
-            member.column.push(value);
+            let raw = row.raw(member.position);
+            let text = row.value(raw, &mut buffer);
+            if matches!(member.column.values, Values::Texts(..)) && !raw.is_empty() {
+                member.column.push_text(text);
+            } else if text.trim_ascii().is_empty() {
+                member.column.push_null();
+            } else if !exact::push(&mut member.column, text.trim_ascii()) {
+                return Err(member.blame(&exact::misfit(&member.column.data_type)));
+            }
         }
         rows += 1;
         Ok(())

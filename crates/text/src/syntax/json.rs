@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use arrow::datatypes::DataType;
 use holdfast_tables::text::{HiveLines, OpenXOptions};
 use serde::Deserialize;
 use serde::de::{Deserializer as _, MapAccess, Visitor};
@@ -13,7 +14,7 @@ use serde_json::value::RawValue;
 use super::{distinct_entries, json_values};
 use crate::column::{Column, Record, Value, Values};
 use crate::fault::Fault;
-use crate::values::hive;
+use crate::values::{exact, hive};
 
 #[derive(Clone, Copy)]
 pub enum Rules<'a> {
@@ -24,15 +25,18 @@ pub enum Rules<'a> {
     OpenX(&'a HiveLines, &'a OpenXOptions),
 }
 
+/// The text of each field of a record.
+type Found<'a> = smallvec::SmallVec<[Option<&'a str>; 32]>;
+
 /// A JSON string, which is borrowed unless it has escapes.
 #[derive(Deserialize)]
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 /// The contents of a string, or else the value as it is written.
-#[inline]
+#[inline(always)]
 pub fn unquoted(json: &str) -> Result<Cow<'_, str>, String> {
     match json.as_bytes() {
-        [b'"', within @ .., b'"'] if !within.contains(&b'\\') => Ok(json[1..json.len() - 1].into()),
+        [b'"', within @ .., b'"'] if memchr::memchr(b'\\', within).is_none() => Ok(json[1..json.len() - 1].into()),
         [b'"', ..] => serde_json::from_str(json).map(|Text(text)| text).map_err(|error| malformed(&error)),
         _ => Ok(json.into()),
     }
@@ -126,7 +130,11 @@ pub fn push_open_x_line(
 
 pub fn push_record(record: &mut Record, json: &str, rules: Rules<'_>) -> Result<(), String> {
     let is_positional = matches!(rules, Rules::OpenX(..)) && json.starts_with('[');
-    let found = if is_positional { items(json)?.into_iter().map(Some).collect() } else { by_key(record, json, rules)? };
+    let mut found = Found::new();
+    match is_positional {
+        true => found.extend(items(json)?.into_iter().map(Some)),
+        false => by_key(record, json, rules, &mut found)?,
+    }
     for member in &mut record.members {
         let value = found.get(if is_positional { member.position } else { member.key_position }).copied().flatten();
         push(&mut member.column, value.unwrap_or("null"), rules).map_err(|cause| member.blame(&cause))?;
@@ -134,10 +142,11 @@ pub fn push_record(record: &mut Record, json: &str, rules: Rules<'_>) -> Result<
     Ok(())
 }
 
-/// The object's value for each position of the record.
+/// Finds the object's value for each position of the record.
 #[inline]
-fn by_key<'a>(record: &Record, json: &'a str, rules: Rules<'_>) -> Result<Vec<Option<&'a str>>, String> {
-    let (mut found, mut next, mut fault) = (vec![None; record.keys.len()], 0, None);
+fn by_key<'a>(record: &Record, json: &'a str, rules: Rules<'_>, found: &mut Found<'a>) -> Result<(), String> {
+    let (mut next, mut fault) = (0, None);
+    found.resize(record.keys.len(), None);
     let (is_exact, has_distinct_keys) = (matches!(rules, Rules::Exact), record.keys.len() == record.positions.len());
     for_each_entry(json, is_exact, |key, value| {
         // Most files have their keys in one order.
@@ -162,7 +171,7 @@ fn by_key<'a>(record: &Record, json: &'a str, rules: Rules<'_>) -> Result<Vec<Op
             (None, _) => {}
         }
     })?;
-    fault.map_or(Ok(found), |fault| Err(fault.into()))
+    fault.map_or(Ok(()), |fault| Err(fault.into()))
 }
 
 /// The position of a key that is not spelled like its field.
@@ -176,11 +185,19 @@ fn alike(record: &Record, key: &str, rules: Rules<'_>) -> Option<usize> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn push(column: &mut Column, json: &str, rules: Rules<'_>) -> Result<(), String> {
+    // A plain integer, like a string in a column of text, means the same by all rules.
+    if matches!(column.data_type, DataType::Int64) && exact::push(column, json) {
+        return Ok(());
+    }
     let value = match column.values {
         _ if json == "null" => Value::Null,
         Values::Lists(..) | Values::Structs(_) => return push_nested(column, json, rules),
+        Values::Texts(..) if json.starts_with('"') => {
+            column.push_text(&unquoted(json)?);
+            return Ok(());
+        }
         _ => json_values::parse(json, &column.data_type, rules)?,
     };
     column.push(value);

@@ -6,13 +6,13 @@
 use arrow::datatypes::DataType;
 
 use super::{Cursor, Numeral, SECONDS_IN_DAY, a_value_of, days_since_1970};
-use crate::column::Value;
+use crate::column::{Column, Value};
 
 /// Any decimal number with so many digits is told from all others by its nearest double.
 const SAFE_DIGITS: usize = 15;
 
 /// `None` if it is not of that type, which is not text.
-#[inline]
+#[inline(always)]
 pub fn parse(text: &str, data_type: &DataType) -> Option<Value<'static>> {
     match data_type {
         DataType::Int64 => integer(text).map(Value::Integer),
@@ -22,6 +22,16 @@ pub fn parse(text: &str, data_type: &DataType) -> Option<Value<'static>> {
         DataType::Boolean => boolean(text).map(Value::Boolean),
         _ => None,
     }
+}
+
+/// Adds the value to a column that is not of text. False if it does not fit.
+#[inline(always)]
+pub fn push(column: &mut Column, text: &str) -> bool {
+    let pushed = match column.data_type {
+        DataType::Int64 => integer(text).map(|value| column.push(Value::Integer(value))),
+        _ => parse(text, &column.data_type).map(|value| column.push(value)),
+    };
+    pushed.is_some()
 }
 
 #[cold]

@@ -38,6 +38,9 @@ pub enum Right {
     Write,
     Update,
     Delete,
+    /// To name a place as the location of the table.
+    #[serde(rename = "external_location")]
+    ExternalLocation,
 }
 
 /// Every name in it is a pattern.
@@ -238,7 +241,7 @@ pub struct Verdict<'a>(Vec<&'a Rule>);
 
 impl Rights {
     pub fn all() -> Self {
-        let rule = Rule { allow: vec![Right::Read, Right::Write], ..Rule::default() };
+        let rule = Rule { allow: vec![Right::Read, Right::Write, Right::ExternalLocation], ..Rule::default() };
         Self(vec![vec![Candidate { rule, is_certain: true }]])
     }
 

@@ -1,5 +1,6 @@
 //! The catalogs as one user may see them.
 
+mod external_locations;
 mod other_names;
 
 use std::collections::{HashMap, HashSet};
@@ -255,6 +256,7 @@ impl Tables for VisibleTables<'_> {
                 self.check_rename(name, TableName::new(&name.catalog, to_schema, to_name))?;
                 self.bindings().look(name, &[], Occasion::Departure).await?;
             }
+            Request::CreateTable { ref definition, .. } => self.check_location(name, definition).await?,
             _ => {}
         }
         let plan = catalogs.to_write(name)?.plan_write(name, request, self.fingerprint).await?;

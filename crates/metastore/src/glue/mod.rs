@@ -1,5 +1,7 @@
 //! AWS Glue's Data Catalog, which has the same kinds of table as a Hive Metastore.
 
+mod external;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +19,7 @@ use url::Url;
 use super::aws::SigV4;
 use super::breaker::Breaker;
 use super::options::{Options, parse_url};
-use super::{Definition, Metastore};
+use super::{Definition, ExternalTables, Metastore};
 use crate::CatalogUrl;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,6 +27,16 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const BACKOFF: Backoff = Backoff::from_millis(200, 1600);
 const RETRIES: usize = 3;
 const PARTITIONS_PER_PAGE: usize = 1_000;
+/// After these a change is sure not to have been made.
+const REFUSALS: [&str; 7] = [
+    "AlreadyExistsException",
+    "ConcurrentModificationException",
+    "EntityNotFoundException",
+    "InvalidInputException",
+    "ResourceNumberLimitExceededException",
+    "ThrottlingException",
+    "ValidationException",
+];
 
 #[derive(Debug)]
 pub struct Glue {
@@ -58,6 +70,10 @@ impl Metastore for Glue {
         "hive"
     }
 
+    fn external_tables(&self) -> Option<&dyn ExternalTables> {
+        Some(self)
+    }
+
     async fn schemas(&self) -> Result<Vec<String>> {
         let names = self.client.pages("GetDatabases", json!({}), "DatabaseList", |it| text(&it["Name"])).await?;
         names.ok_or_else(|| self.client.failure(ErrorCode::CatalogUnavailable, "it has no such catalog"))
@@ -74,6 +90,7 @@ impl Metastore for Glue {
         let table = &reply["Table"];
         let description = Description {
             name: format!("{schema}.{name}"),
+            created: table["CreateTime"].to_string(),
             kind: text(&table["TableType"]),
             parameters: properties(&table["Parameters"]),
             columns: columns(&table["StorageDescriptor"]["Columns"]),
@@ -163,14 +180,30 @@ impl Client {
     }
 
     /// `None` if there is no such thing. An answer without `member` is not Glue's.
-    async fn call(&self, action: &str, mut request: Value, member: &str) -> Result<Option<Value>> {
+    async fn call(&self, action: &str, request: Value, member: &str) -> Result<Option<Value>> {
         if !["DatabaseName", "Name"].iter().filter_map(|key| request[key].as_str()).all(is_valid_name) {
             return Ok(None);
         }
+        self.breaker.run(self.keep_trying(action, &self.in_catalog(request), member)).await
+    }
+
+    /// Sends a request that changes something, once. An error is retryable if it may have been carried out.
+    async fn change(&self, action: &str, request: Value) -> Result<Value> {
+        let (status, reply) = self.exchange(action, &self.in_catalog(request)).await?;
+        match error_kind(&reply) {
+            _ if status.is_success() && reply.is_object() => Ok(reply),
+            kind if status.is_client_error() && REFUSALS.contains(&kind) => {
+                Err(self.failure(ErrorCode::InvalidQuery, &format!("it refuses {action} with {kind}")))
+            }
+            kind => Err(self.failure_of(action, status, kind)),
+        }
+    }
+
+    fn in_catalog(&self, mut request: Value) -> Value {
         if let Some(id) = &self.catalog_id {
             request["CatalogId"] = id.as_str().into();
         }
-        self.breaker.run(self.keep_trying(action, &request, member)).await
+        request
     }
 
     async fn keep_trying(&self, action: &str, request: &Value, member: &str) -> Result<Option<Value>> {
@@ -185,24 +218,32 @@ impl Client {
         }
     }
 
-    async fn send(&self, action: &str, body: &Value, member: &str) -> Result<Option<Value>> {
+    async fn exchange(&self, action: &str, body: &Value) -> Result<(StatusCode, Value)> {
         let unavailable = |error: reqwest::Error| self.failure(ErrorCode::CatalogUnavailable, &error.to_string());
         let request = self.http.post(self.endpoint.clone()).header("x-amz-target", format!("AWSGlue.{action}"));
         let request = request.header(CONTENT_TYPE, "application/x-amz-json-1.1").body(body.to_string());
         let request = self.signer.sign(request.build().map_err(internal)?).await?;
         let response = self.http.execute(request).await.map_err(unavailable)?;
         let status = response.status();
-        let reply: Value = serde_json::from_slice(&response.bytes().await.map_err(unavailable)?).unwrap_or_default();
+        Ok((status, serde_json::from_slice(&response.bytes().await.map_err(unavailable)?).unwrap_or_default()))
+    }
+
+    async fn send(&self, action: &str, body: &Value, member: &str) -> Result<Option<Value>> {
+        let (status, reply) = self.exchange(action, body).await?;
         if status.is_success() && (reply[member].is_array() || reply[member]["Name"].is_string()) {
             return Ok(Some(reply));
         }
-        // Its message is left out, since that of a bad signature quotes the session's token.
-        let kind = text(&reply["__type"]);
-        let kind = kind.rsplit('#').next().unwrap_or_default();
-        let denial = || self.failure(ErrorCode::PermissionDenied, &format!("it refuses {action} with {status} {kind}"));
-        Err(match kind {
+        match error_kind(&reply) {
             // On a later page, it may be the token that was not found.
-            "EntityNotFoundException" if status.is_client_error() && body["NextToken"].is_null() => return Ok(None),
+            "EntityNotFoundException" if status.is_client_error() && body["NextToken"].is_null() => Ok(None),
+            kind => Err(self.failure_of(action, status, kind)),
+        }
+    }
+
+    /// Glue's message is left out, since that of a bad signature quotes the session's token.
+    fn failure_of(&self, action: &str, status: StatusCode, kind: &str) -> QueryError {
+        let denial = || self.failure(ErrorCode::PermissionDenied, &format!("it refuses {action} with {status} {kind}"));
+        match kind {
             _ if kind.contains("AccessDenied") => denial(),
             _ if kind.contains("Signature")
                 || kind.contains("UnrecognizedClient")
@@ -211,7 +252,7 @@ impl Client {
                 denial().of_credentials()
             }
             _ => self.failure(ErrorCode::CatalogUnavailable, &format!("it answers {action} with {status} {kind}")),
-        })
+        }
     }
 
     fn failure(&self, code: ErrorCode, reason: &str) -> QueryError {
@@ -223,6 +264,10 @@ impl Client {
 fn is_valid_name(name: &str) -> bool {
     let is_allowed = |it: char| matches!(it, '\t' | ' '..='\u{fffd}' | '\u{10000}'..);
     (1..=255).contains(&name.encode_utf16().count()) && name.chars().all(is_allowed)
+}
+
+fn error_kind(reply: &Value) -> &str {
+    reply["__type"].as_str().and_then(|kind| kind.rsplit('#').next()).unwrap_or_default()
 }
 
 fn text(value: &Value) -> String {
@@ -245,6 +290,8 @@ fn folder(descriptor: &Value) -> Folder {
     Folder {
         location: text(&descriptor["Location"]),
         input_format: text(&descriptor["InputFormat"]),
+        output_format: text(&descriptor["OutputFormat"]),
+        is_bucketed: !items(&descriptor["BucketColumns"]).is_empty(),
         serde: text(&descriptor["SerdeInfo"]["SerializationLibrary"]),
         serde_parameters: properties(&descriptor["SerdeInfo"]["Parameters"]),
         counted_files: None,
