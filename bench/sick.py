@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import statistics
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,7 @@ from matplotlib.figure import Figure
 
 from harness import History
 from harness.cluster import DISTRIBUTE
-from harness.cluster.illness import ILLNESSES, Patient
+from harness.cluster.illness import ILLNESSES, SLOWNESSES, Patient
 from harness.services.store_proxy import StoreProxy
 
 from . import engines, load
@@ -29,6 +30,8 @@ ABSENT = "absent"
 KINDS = ("dashboard", "adhoc")
 # Before the illness, and after it.
 WELL_SECONDS = 10
+# The mean leaves out the first seconds of an illness, in which it is still to be found.
+FINDING_SECONDS = 5
 
 
 @dataclass
@@ -42,9 +45,10 @@ class Trial:
 def add_commands(commands: Commands) -> None:
     parser = add_command(commands, "sick", run_sick)
     add = parser.add_argument
-    add("--illnesses", type=names, default=",".join(ILLNESSES), help="each gets a fleet of its own")
+    add("--illnesses", type=names, default=",".join(ILLNESSES | SLOWNESSES), help="each gets a fleet of its own")
     add("--seconds", type=float, default=120, help="how long the illness lasts")
-    add("--rate", type=float, default=3, help="queries a second for each fleet, of which a fifth are ad hoc")
+    add("--rate", type=float, default=3, help="queries a second for each fleet")
+    add("--adhoc-share", type=float, default=0.2, help="the others are dashboards")
     add_data_options(parser, scale=0.02)
     add_node_options(parser)
     add_service_options(parser, store="cloud")
@@ -53,7 +57,8 @@ def add_commands(commands: Commands) -> None:
 def run_sick(options: Options) -> bool:
     """One worker falls sick under a steady load with the caches off, and later gets well. It needs root."""
     folder, duration = tables.tables(options.scale, options.data_seed), options.seconds + 2 * WELL_SECONDS
-    counts = {"dashboard": round(0.8 * options.rate * duration), "adhoc": round(0.2 * options.rate * duration)}
+    shares = {"dashboard": 1 - options.adhoc_share, "adhoc": options.adhoc_share}
+    counts = {kind: round(share * options.rate * duration) for kind, share in shares.items()}
     planned = load.arrivals(Templates(1, options.rounds), counts, duration, seed=1)
     states, history = (ABSENT, *options.illnesses), History()
     ready = threading.Barrier(len(states), timeout=300)
@@ -65,6 +70,7 @@ def run_sick(options: Options) -> bool:
     faults = Checker(folder).faults(answers) + history.violations()
     header = ["one worker is", "errors", "set aside after s", "back after s"]
     header += [f"{kind} {figure}" for kind in KINDS for figure in ("p95 s", "/ absent", "once set aside")]
+    header += [f"adhoc mean s after {FINDING_SECONDS} s", "/ absent"]
     report = [
         f"{Cores(options.workers, options.worker_cores).describe()}; freight scale {options.scale:g}, store: "
         f"{options.store}; {options.rate:g} queries a second, counted during {options.seconds:g} s of illness",
@@ -117,9 +123,12 @@ def _trial(
 
 
 def _row(illness: str, trials: dict[str, Trial], seconds: float) -> list:
-    def p95(trial: Trial, kind: str, after: float) -> float:
+    def times(trial: Trial, kind: str, after: float) -> list[float]:
         chosen = [it.seconds for it in trial.outcomes if it.kind == kind and after <= it.at - WELL_SECONDS < seconds]
-        return percentile(chosen, 0.95) if chosen else math.nan
+        return chosen or [math.nan]
+
+    def p95(trial: Trial, kind: str, after: float) -> float:
+        return percentile(times(trial, kind, after), 0.95)
 
     trial, absent = trials[illness], trials[ABSENT]
     row = [illness, sum(len(outcome.errors) for outcome in trial.outcomes)]
@@ -127,7 +136,8 @@ def _row(illness: str, trials: dict[str, Trial], seconds: float) -> list:
     for kind in KINDS:
         starts = (0, trial.set_aside_after if math.isfinite(trial.set_aside_after) else 0)
         row += [p95(trial, kind, 0), *(f"{p95(trial, kind, at) / p95(absent, kind, at):.2f}" for at in starts)]
-    return row
+    own, control = (statistics.fmean(times(it, "adhoc", FINDING_SECONDS)) for it in (trial, absent))
+    return [*row, own, f"{own / control:.2f}"]
 
 
 def _plot(trials: dict[str, Trial], options: Options) -> None:

@@ -1,6 +1,7 @@
 """A worker that can be made half alive, in each of the ways that machines are."""
 
 import contextlib
+import os
 import subprocess
 import threading
 from collections.abc import Iterator
@@ -37,6 +38,8 @@ ILLNESSES = {
     "slow": "slow",
     "cut off from some peers": "peers",
 }
+# These fail nothing, and hold up whatever the worker has a part in.
+SLOWNESSES = {"thin link": "link", "lossy link": "link", "30% of its CPU": "slow"}
 
 
 def fragile_disk(disk: Path) -> dict[str, str]:
@@ -48,12 +51,13 @@ def fragile_disk(disk: Path) -> dict[str, str]:
 
 
 class Patient:
-    """Adds a worker to a cluster that is on a `Network`. It reaches the store through `proxy`, which is its own."""
+    """Adds a worker to a cluster that is on a `Network`. It reaches the store through `proxy`, if it has its own."""
 
-    def __init__(self, cluster: Cluster, proxy: StoreProxy, **settings: Any):
+    def __init__(self, cluster: Cluster, proxy: StoreProxy | None = None, **settings: Any):
         self._cluster, self._proxy = cluster, proxy
         self._disk = cluster.folder / "patient"
-        usual, cluster.env["worker"] = cluster.env["worker"], proxy.env | fragile_disk(self._disk)
+        usual = cluster.env["worker"]
+        cluster.env["worker"] = {**(proxy.env if proxy else usual or {}), **fragile_disk(self._disk)}
         self.node = cluster.add_worker(data_dir=self._disk, **settings)
         cluster.env["worker"] = usual
 
@@ -65,17 +69,22 @@ class Patient:
             "hung disk": lambda: self._flag(".hung"),
             "failing disk": lambda: self._flag(".failing"),
             "slow": lambda: crawling(self.node),
+            "30% of its CPU": lambda: crawling(self.node, 0.015, 0.035),
+            "thin link": self._thin_link,
+            "lossy link": self._lossy_link,
             "cut off from some peers": lambda: self._cut_from(others[: max(len(others) // 2, 2)]),
         }[illness]()
 
     @contextlib.contextmanager
     def _refused(self) -> Iterator[None]:
+        assert self._proxy
         self._proxy.set(refuse=True)
         yield
         self._proxy.set()
 
     @contextlib.contextmanager
     def _cut_from_store(self) -> Iterator[None]:
+        assert self._proxy
         self._proxy.hold("/")
         yield
         self._proxy.release()
@@ -87,6 +96,18 @@ class Patient:
         self._cluster.network.heal()
 
     @contextlib.contextmanager
+    def _thin_link(self) -> Iterator[None]:
+        self.node.host.cap_bandwidth(50)
+        yield
+        self.node.host.uncap_bandwidth()
+
+    @contextlib.contextmanager
+    def _lossy_link(self) -> Iterator[None]:
+        self.node.host.lose_packets(10)
+        yield
+        self.node.host.lose_packets(0)
+
+    @contextlib.contextmanager
     def _flag(self, suffix: str) -> Iterator[None]:
         flag = self._disk.with_suffix(suffix)
         flag.touch()
@@ -95,14 +116,14 @@ class Patient:
 
 
 @contextlib.contextmanager
-def crawling(node: Node) -> Iterator[None]:
-    """It runs for 5 ms of each 100, as under a container's quota."""
+def crawling(node: Node, runs_s: float = 0.005, rests_s: float = 0.095) -> Iterator[None]:
+    """It runs and rests in turn, as under a container's quota."""
     cured = threading.Event()
 
     def throttle() -> None:
-        while not cured.wait(0.005):
+        while not cured.wait(runs_s):
             node.freeze()
-            cured.wait(0.095)
+            cured.wait(rests_s)
             node.thaw()
 
     throttling = threading.Thread(target=throttle)
@@ -112,3 +133,15 @@ def crawling(node: Node) -> Iterator[None]:
     finally:
         cured.set()
         throttling.join()
+
+
+@contextlib.contextmanager
+def ahead_of_other_programs() -> Iterator[None]:
+    """Nodes that are started meanwhile get their cores however busy the machine is, so none is slow by accident."""
+    before = os.getpriority(os.PRIO_PROCESS, 0)
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, -20)
+    try:
+        yield
+    finally:
+        os.setpriority(os.PRIO_PROCESS, 0, before)

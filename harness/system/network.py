@@ -55,6 +55,21 @@ class Host:
         _run(tool("tc"), "qdisc", "replace", "dev", self._link, *bucket)
         _run(*self.enter, tool("tc"), "qdisc", "replace", "dev", "eth0", *bucket)
 
+    def uncap_bandwidth(self) -> None:
+        _run(tool("tc"), "qdisc", "del", "dev", self._link, "root")
+        _run(*self.enter, tool("tc"), "qdisc", "del", "dev", "eth0", "root")
+
+    def lose_packets(self, percent: int) -> None:
+        """In each direction, of packets of a wire's size. 0 ends it."""
+        for enter, link in (([], self._link), (self.enter, "eth0")):
+            _run(*enter, tool("ip"), "link", "set", link, "gso_max_segs", "1" if percent else "65535")
+            script = f"add table netdev {link}\ndelete table netdev {link}\n"
+            if percent:
+                script += f"add table netdev {link}\n"
+                script += f"add chain netdev {link} in {{ type filter hook ingress device {link} priority 0; }}\n"
+                script += f"add rule netdev {link} in meta protocol ip numgen random mod 100 < {percent} drop\n"
+            _run(*enter, tool("nft"), "-f", "-", script=script)
+
     def received_bytes(self) -> int:
         """Returns how many bytes have arrived over its link."""
         counters = Path(f"/proc/{self.holder.pid}/net/dev").read_text()

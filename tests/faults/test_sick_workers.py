@@ -1,7 +1,5 @@
 """A failure is put down to the right party: one worker, a service that all use, or the query."""
 
-import contextlib
-import os
 import shutil
 import signal
 import uuid
@@ -12,7 +10,7 @@ import pytest
 
 from harness import Client, Cluster, QueryFailed, paths, wait_until
 from harness.cluster import DISTRIBUTE, Node
-from harness.cluster.illness import ILLNESSES, Patient, fragile_disk
+from harness.cluster.illness import ILLNESSES, Patient, ahead_of_other_programs, fragile_disk
 from harness.services.s3 import S3, s3_env
 from harness.services.store_proxy import StoreProxy
 from harness.system.files import matches
@@ -32,18 +30,6 @@ def symptoms(cluster: Cluster) -> list[dict[str, str]]:
 
 def shared_faults(cluster: Cluster) -> list[dict]:
     return cluster.client().request("GET", "/v1/cluster").json()["shared_faults"]
-
-
-@contextlib.contextmanager
-def ahead_of_other_programs() -> Iterator[None]:
-    """Nodes that are started meanwhile get their cores however busy the machine is, so none is slow by accident."""
-    before = os.getpriority(os.PRIO_PROCESS, 0)
-    with contextlib.suppress(PermissionError):
-        os.setpriority(os.PRIO_PROCESS, 0, -20)
-    try:
-        yield
-    finally:
-        os.setpriority(os.PRIO_PROCESS, 0, before)
 
 
 def finished(worker: Node) -> float:

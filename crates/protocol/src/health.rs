@@ -15,8 +15,8 @@ pub struct Measurements {
     /// How long attempts have held its cores, and the CPU time that they got meanwhile.
     pub held_us: u64,
     pub cpu_us: u64,
-    /// The bytes that it has sent to readers.
-    pub served_bytes: u64,
+    /// The bytes of outputs that it has sent to readers and to the store.
+    pub sent_bytes: u64,
     /// Its fetches from all peers together.
     pub fetched: Transfer,
     /// Its fetches from up to `MOST_PEERS` of them, which are chosen without regard to their speed.
@@ -50,6 +50,8 @@ impl Transfer {
 pub enum Symptom {
     /// It gets a small part of the CPU time that it should.
     Slow,
+    /// It sends or receives a small part of what other workers can.
+    Link,
     /// Its data folder hangs or fails.
     Disk,
     /// The store refuses it, or does not answer it.
@@ -77,6 +79,8 @@ pub struct Examination {
     pub peers: Vec<(NodeId, Arc<str>)>,
     /// Whether to measure its speed, which takes its cores for a moment.
     pub speed: bool,
+    /// The workers to exchange a few megabytes with, to measure its link.
+    pub link_partners: Vec<(NodeId, Arc<str>)>,
     /// The splits of tasks that have failed or hung. It tries to read a little of each one's files.
     pub samples: Vec<Bytes>,
     /// It showed a symptom last time, which the other coordinators should look into too.
@@ -93,9 +97,18 @@ pub struct Findings {
     pub store: Option<String>,
     /// The CPU time that it got, of what it asked for.
     pub speed_percent: Option<u8>,
+    /// Absent unless a partner has answered.
+    pub link: Option<LinkRates>,
     pub unreachable: Vec<NodeId>,
     /// One for each sample.
     pub tables: Vec<Reading>,
+}
+
+/// What a link carries each way, in bytes a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkRates {
+    pub sending: u64,
+    pub receiving: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

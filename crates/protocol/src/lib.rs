@@ -28,7 +28,7 @@ mod standing;
 
 pub use division::{Division, Piece};
 pub use error::{ErrorCode, QueryError};
-pub use health::{Examination, Findings, Measurements, Reading, Sickness, Symptom, Transfer};
+pub use health::{Examination, Findings, LinkRates, Measurements, Reading, Sickness, Symptom, Transfer};
 pub use heartbeat::Heartbeat;
 pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId, Timeline};
 pub use job::{JOB_ID_PREFIX, JOB_USER, is_id_of_job};

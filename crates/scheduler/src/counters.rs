@@ -34,6 +34,7 @@ events! {
     LateOutputRefused = "late_output_refused",
     OutputLost = "output_lost",
     OutputDoomed = "output_doomed",
+    SlowHolderRelieved = "slow_holder_relieved",
     HolderDoubted = "holder_doubted",
     StoreCopyLost = "store_copy_lost",
     OutputRestored = "output_restored",

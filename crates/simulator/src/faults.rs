@@ -286,6 +286,7 @@ impl World {
         for victim in self.resolve(victims) {
             let Endpoint::Worker(index) = victim else { continue };
             self.workers[index].bout = Some(Bout { illness, until: now + lasts, felt_since: None });
+            self.cap_link(index);
         }
         self.mischief.confuse(now, now + lasts);
         let is_on_all = self.live_workers().all(|index| self.bout(index).is_some_and(|it| it.illness == illness));

@@ -43,6 +43,7 @@ impl World {
             times.sort_by(f64::total_cmp);
             let percentile = |share: f64| times[(share * times.len() as f64).ceil() as usize - 1];
             figures.push((format!("{label}.count"), times.len() as f64));
+            figures.push((format!("{label}.mean"), times.iter().sum::<f64>() / times.len() as f64));
             for (name, share) in [("p50", 0.5), ("p95", 0.95), ("max", 1.0)] {
                 figures.push((format!("{label}.{name}"), percentile(share)));
             }

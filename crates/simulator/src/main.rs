@@ -104,6 +104,9 @@ struct Setup {
     /// Some workers have slow cores or links. See journal/measured-speeds.md.
     #[arg(long)]
     uneven: bool,
+    /// Some workers get a thin or lossy link, or little CPU time, for a while. See journal/slow-but-alive.md.
+    #[arg(long)]
+    slow: bool,
     /// The store is at times throttled or partly down, and disks fill. See journal/bounded-recovery.md.
     #[arg(long)]
     strained: bool,
@@ -130,6 +133,7 @@ impl Setup {
             restores,
             row_changes,
             uneven,
+            slow,
             strained,
             merging,
             queries_at_once,
@@ -147,6 +151,7 @@ impl Setup {
             restores,
             row_changes,
             uneven,
+            slow,
             strained,
             merging,
             queries_at_once,

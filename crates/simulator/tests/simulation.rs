@@ -20,7 +20,9 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     // No result here is large enough to pause, and the test of late readers requires that some are handed back.
     // No disk fills here, and the test of a strained store requires that some do.
     // No task here comes to its last try beside blocked readers, and `rebuild-beside-blocked-readers.txt` requires that.
+    // No link is thin here, and the test of slow workers requires that holders are relieved.
     let elsewhere = [
+        Event::SlowHolderRelieved,
         Event::BlockedAttemptShed,
         Event::OutputEvicted,
         Event::ParkedAttemptShed,
@@ -147,6 +149,15 @@ fn the_promises_hold_when_tasks_are_stolen_and_raced_on_workers_of_uneven_speeds
         let summary = fuzz::run_seeds(0..500, Options { mix, uneven: true, ..Options::default() });
         assert_eq!(summary.violations, []);
         assert!(summary.counters.get(Event::TaskStolen) > 0 && summary.counters.get(Event::StragglerFound) > 0);
+    }
+}
+
+#[test]
+fn the_promises_hold_when_slow_workers_are_set_aside_and_lose_their_readers() {
+    for mix in [Mix::Scattered, Mix::Coinciding] {
+        let summary = fuzz::run_seeds(0..500, Options { mix, slow: true, ..Options::default() });
+        assert_eq!(summary.violations, []);
+        assert!(summary.counters.get(Event::SlowHolderRelieved) > 0);
     }
 }
 

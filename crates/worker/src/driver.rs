@@ -247,7 +247,7 @@ impl Driver {
     fn on_health(&mut self, report: Report) {
         let now = self.clock.now();
         match report {
-            Report::Unwell { slow } => self.machine.handle_unwell(now, slow),
+            Report::Unwell => self.machine.handle_unwell(now),
             Report::Examined { coordinator, findings } => self.machine.handle_examined(now, coordinator, findings),
         }
     }

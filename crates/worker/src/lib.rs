@@ -106,7 +106,9 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let pairing = Pairing::new(runner.store.store.clone());
     let adopted = pairing.adopted.clone();
     let discovery = Discovery::new(info.clone(), listener.client(), pairing, &settings.join, link_sender, coordinators);
+    let link_probe = health::LinkProbe::new(listener.client(), sending.clone(), runner.fetcher.receiving.clone());
     let router = notice_routes
+        .merge(link_probe.routes())
         .merge(peers::routes(runner.fetcher.clone(), sending.clone(), &metrics))
         .merge(peers::cache::routes(runner.scans.clone(), sending))
         .merge(partials.clone().routes())
@@ -120,10 +122,11 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         runner.store.store.clone(),
         runner.tables.clone(),
         listener.client(),
+        link_probe,
         data_dir.probe(),
         settings.cores.get(),
     );
-    let health = Health::new(probes, runner.compute.pace(), runner.fetcher.clone(), metrics.served_bytes.clone());
+    let health = Health::new(probes, runner.compute.pace(), runner.fetcher.clone(), metrics.clone());
     let driver = Driver::new(info, &settings, runner, guard, health, metrics, warming);
 
     tracing::info!(%id, url = listener.url(), cores = settings.cores, memory_bytes = settings.memory, "worker ready");

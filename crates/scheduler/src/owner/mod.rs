@@ -5,14 +5,13 @@
 
 mod action;
 mod admission;
-mod census;
+mod attribution;
 mod convoys;
 mod dispatch;
 mod fleet;
 mod health;
 mod history;
 mod intake;
-mod laggards;
 mod losses;
 mod owned;
 mod placement;
@@ -23,7 +22,6 @@ mod reports;
 mod scaling;
 mod settings;
 mod store_rate;
-mod triage;
 mod unowned;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,10 +37,10 @@ use self::admission::{Accounts, Admission};
 use self::convoys::Convoys;
 use self::dispatch::RunQueue;
 use self::fleet::Fleet;
+use self::health::Monitor;
 use self::history::History;
 pub use self::history::Shape;
 pub use self::intake::Refusal;
-use self::laggards::Laggards;
 use self::losses::Losses;
 pub use self::owned::InHand;
 use self::owned::Owned;
@@ -53,7 +51,6 @@ use self::relay::Relay;
 use self::scaling::Scaling;
 pub use self::settings::Settings;
 use self::store_rate::StoreRate;
-use self::triage::Triage;
 use self::unowned::Inquiries;
 use crate::budget::{Pacer, Shares};
 use crate::{Counters, Event, Sabotage, Skew, Time};
@@ -80,8 +77,7 @@ struct Shared {
     store_rate: StoreRate,
     convoys: Convoys,
     history: History,
-    triage: Triage,
-    laggards: Laggards,
+    monitor: Monitor,
     pressure: Pressure,
     losses: Losses,
     rebuilds: Pacer,
@@ -92,10 +88,6 @@ struct Shared {
 impl Shared {
     fn act(&mut self, action: Action) {
         self.fleet.outbox.push(action);
-    }
-
-    fn avoid_for_a_while(&mut self, worker: NodeId) {
-        self.laggards.avoid(self.now, worker, &mut self.fleet, &mut self.counters);
     }
 }
 
@@ -134,8 +126,7 @@ impl Scheduler {
             store_rate: StoreRate::default(),
             convoys: Convoys::default(),
             history: History::default(),
-            triage: Triage::new(),
-            laggards: Laggards::default(),
+            monitor: Monitor::default(),
             pressure: Pressure::default(),
             losses: Losses::new(now),
             rebuilds: Pacer::default(),
@@ -314,6 +305,7 @@ impl Scheduler {
             self.shared.fleet.review_speeds(now);
             self.reviewed = now;
             self.shared.shares = self.shared.fleet.shares(&self.shared.settings);
+            self.shared.fleet.forget_long_gone(now);
             self.shared.fleet.review_pools(now, &self.shared.losses);
             self.shared.store_rate.observe(self.shared.fleet.store_use());
             self.review_pressure();
@@ -382,7 +374,7 @@ impl Scheduler {
 
     /// What is wrong with all workers alike.
     pub fn shared_faults(&self) -> Vec<Sickness> {
-        self.shared.triage.shared_faults()
+        self.shared.monitor.shared_faults()
     }
 
     /// The workers that take tasks.

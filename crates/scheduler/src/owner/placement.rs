@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use holdfast_protocol::{Lane, Load, NodeId, Role, WorkerInfo};
 
+use super::health::Health;
 use crate::hash;
 
 /// Points on the hash ring for each worker. More would even out the shares, and cost more at each join and leave.
@@ -32,10 +33,6 @@ pub(super) struct Occupancy {
     /// Its riders besides. They need nothing of the store, which is what is short when there are any.
     pub riders: u32,
     pub reported: Load,
-    /// Its pool is drying up, or it has had an early warning.
-    pub at_risk: bool,
-    /// It has lately been slow to answer, and is passed over like one whose caches are cold.
-    pub lagging: bool,
 }
 
 impl Occupancy {
@@ -103,11 +100,13 @@ impl Placement {
         Self { salt: me.number(), candidates: BTreeMap::new(), zones: Vec::new(), ring: BTreeMap::new() }
     }
 
-    pub fn set(&mut self, info: &WorkerInfo, occupancy: Occupancy) {
-        let (id, slots, zone) = (info.id, info.slots.max(1), self.zone_named(&info.zone));
+    /// A worker with slow cores counts as a smaller one. Any slow worker or laggard is passed over like a worker whose caches are cold.
+    pub fn set(&mut self, info: &WorkerInfo, occupancy: Occupancy, health: &Health) {
+        let (id, zone) = (info.id, self.zone_named(&info.zone));
+        let slots = ((f64::from(info.slots) * health.capacity()).round() as u32).max(1);
         let attempts = std::array::from_fn(|lane| occupancy.mine[lane] + occupancy.reported.others[lane]);
-        let warming = occupancy.reported.warming || occupancy.lagging;
-        let candidate = Candidate { zone, slots, attempts, warming, at_risk: occupancy.at_risk };
+        let warming = occupancy.reported.warming || health.is_last_choice();
+        let candidate = Candidate { zone, slots, attempts, warming, at_risk: health.is_at_risk };
         match self.candidates.insert(id, candidate) {
             Some(before) if before == candidate => return,
             Some(before) => self.unlist(id, before),
@@ -116,7 +115,7 @@ impl Placement {
         let zone = &mut self.zones[zone.0];
         zone.slots += slots;
         zone.attempts += attempts.iter().sum::<u32>();
-        zone.safe_workers += usize::from(!occupancy.at_risk);
+        zone.safe_workers += usize::from(!health.is_at_risk);
         self.each_list(id, candidate, |list, rank| list.insert(rank));
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Settings;
 use super::admission::Running;
-use super::census::Census;
+use super::attribution::Census;
 use super::query::Offer;
 use crate::Time;
 

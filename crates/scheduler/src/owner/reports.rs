@@ -1,13 +1,14 @@
 //! What the scheduler does when a worker speaks, or stops speaking.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use holdfast_protocol::{Envelope, Holding, NodeId, QueryId, Symptom, ToCoordinator, ToWorker, WorkerInfo};
 
 use super::Scheduler;
-use super::fleet::Arrival;
+use super::fleet::{Arrival, Fleet};
+use super::health::Concern;
 use super::query::{Churn, Query};
-use super::triage::Concern;
 use crate::session::Received;
 use crate::{Event, Sabotage, Time};
 
@@ -82,12 +83,16 @@ impl Scheduler {
             ToCoordinator::Missing { query, misses } => {
                 self.with_query(&query, |query, shared| query.handle_misses(shared, worker, misses));
             }
-            ToCoordinator::Measured(measurements) => self.shared.fleet.note_measurements(worker, &measurements),
-            ToCoordinator::Unwell { slow, sample } => {
-                sample.into_iter().for_each(|it| self.shared.triage.note_doubted_files(self.shared.now, worker, &it));
-                self.shared.triage.note_concern(worker, if slow { Concern::Speed } else { Concern::Own });
+            ToCoordinator::Measured(measurements) => {
+                self.shared.fleet.note_measurements(self.shared.now, worker, &measurements)
             }
-            ToCoordinator::Examined(findings) => self.shared.triage.handle_findings(worker, findings),
+            ToCoordinator::Unwell { slow, sample } => {
+                sample.into_iter().for_each(|it| self.shared.fleet.doubt_files(self.shared.now, worker, &it));
+                self.shared.fleet.doubt(self.shared.now, worker, if slow { Concern::Cpu } else { Concern::Own });
+            }
+            ToCoordinator::Examined(findings) => {
+                self.shared.monitor.handle_findings(&self.shared.fleet, worker, findings)
+            }
             ToCoordinator::Orphans(queries) => self.inquire(queries),
             ToCoordinator::Fenced { query, epoch } => {
                 let deposed = self.queries.get(&query).is_some_and(|query| query.epoch() < epoch);
@@ -149,7 +154,7 @@ impl Scheduler {
     }
 
     pub(super) fn check_liveness(&mut self) {
-        self.shared.laggards.handle_tick(self.shared.now, &mut self.shared.fleet);
+        self.shared.fleet.review_laggards(self.shared.now);
         let (suspect_after, corroborated_after) =
             (self.shared.settings.suspect_after, self.shared.settings.corroborated_after());
         for (worker, silence) in self.shared.fleet.silent(self.shared.now, self.shared.settings.overdue_after()) {
@@ -160,7 +165,7 @@ impl Scheduler {
             } else if silence >= suspect_after || is_corroborated {
                 self.suspect(worker);
             } else if !self.shared.fleet.is_suspect(worker) {
-                self.shared.avoid_for_a_while(worker);
+                self.shared.fleet.note_lag(self.shared.now, &mut self.shared.counters, worker);
                 for id in self.queries_on(worker) {
                     self.with_query(&id, |query, _| query.handle_overdue(worker));
                 }
@@ -170,13 +175,23 @@ impl Scheduler {
 
     pub(super) fn check_health(&mut self) {
         let shared = &mut self.shared;
-        for worker in shared.triage.handle_tick(shared.now, &mut shared.fleet, &mut shared.counters) {
+        let slow_senders = |fleet: &Fleet| BTreeSet::from_iter(fleet.slow_senders().map(|(worker, _)| worker));
+        let before = slow_senders(&shared.fleet);
+        for worker in shared.monitor.handle_tick(shared.now, &mut shared.fleet, &mut shared.counters) {
             // Attempts that are going to fail will say so themselves.
-            if self.shared.fleet.sickness(worker).is_none_or(|sickness| sickness.symptom == Symptom::Tasks) {
+            if self.shared.fleet.health(worker).has(Symptom::Tasks) {
                 continue;
             }
             for id in self.queries_on(worker) {
                 self.with_query(&id, |query, _| query.handle_set_aside(worker));
+            }
+        }
+        for &worker in slow_senders(&self.shared.fleet).symmetric_difference(&before) {
+            for id in self.queries_on(worker) {
+                self.with_query(&id, |query, shared| {
+                    query.review_holder(worker);
+                    query.relieve_slow_holders(shared);
+                });
             }
         }
     }
@@ -197,7 +212,7 @@ impl Scheduler {
         if self.shared.fleet.set_suspect(worker, false) {
             self.shared.counters.count(Event::WorkerRevived);
             for id in self.queries_on(worker) {
-                self.with_query(&id, |query, _| query.handle_revived(worker));
+                self.with_query(&id, |query, _| query.review_holder(worker));
             }
         }
     }

@@ -6,20 +6,22 @@ use super::{Action, Worker};
 use crate::Time;
 
 impl Worker {
-    /// Call at most every `Measurements::EVERY`.
-    pub fn handle_measured(&mut self, now: Time, measurements: Measurements) {
+    /// Tells the coordinators, with the bytes that it has saved meanwhile. Call at most every `Measurements::EVERY`.
+    pub fn handle_measured(&mut self, now: Time, mut measurements: Measurements) {
         self.set_time(now);
+        let saved_bytes = self.saver.saved_bytes();
+        measurements.sent_bytes += saved_bytes - std::mem::replace(&mut self.reported_saved_bytes, saved_bytes);
         for coordinator in self.coordinators().into_iter().filter(|_| measurements != Measurements::default()) {
             self.send(coordinator, ToCoordinator::Measured(measurements.clone()));
         }
     }
 
-    /// A probe of its own has failed, or its tasks get little CPU time.
-    pub fn handle_unwell(&mut self, now: Time, slow: bool) {
+    /// A probe of its own has failed.
+    pub fn handle_unwell(&mut self, now: Time) {
         self.set_time(now);
         self.coordinators()
             .into_iter()
-            .for_each(|coordinator| self.send(coordinator, ToCoordinator::Unwell { slow, sample: None }));
+            .for_each(|coordinator| self.send(coordinator, ToCoordinator::Unwell { slow: false, sample: None }));
     }
 
     pub fn handle_examined(&mut self, now: Time, coordinator: NodeId, findings: Findings) {

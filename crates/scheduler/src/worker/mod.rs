@@ -60,6 +60,7 @@ pub struct Worker {
     /// The rate lately, and whether that is all that the store will give.
     store_use: (u64, bool),
     saver: Saver,
+    reported_saved_bytes: u64,
     drain: Option<Drain>,
     warming: bool,
     warned: bool,
@@ -87,6 +88,7 @@ impl Worker {
             last_eviction: Time::default(),
             store_use: (0, false),
             saver: Saver::new(now),
+            reported_saved_bytes: 0,
             drain: None,
             warming: false,
             warned: false,

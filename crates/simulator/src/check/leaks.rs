@@ -1,5 +1,8 @@
 //! Once every query has ended and the timeouts have passed, no node has anything left.
 
+use holdfast_protocol::Symptom;
+use holdfast_scheduler::owner::WorkerView;
+
 use super::Promise::NoLeaks;
 use super::Violation;
 use crate::world::World;
@@ -19,7 +22,17 @@ pub fn at_rest(world: &World) -> Result<(), Violation> {
             workers.iter().find(|it| it.attempts > 0 && world.workers[it.info.id.number() as usize].host.is_up());
         NoLeaks.requires(counted.is_none(), || format!("{id} still counts attempts on {counted:?}"))?;
         let active = scheduler.active_workers() as usize;
-        NoLeaks.requires(active == alive, || format!("{id} uses {active} workers, of {alive} that are alive"))?;
+        let spared = workers.iter().filter(|it| is_set_aside_for_a_thin_link(world, it)).count();
+        NoLeaks
+            .requires(active + spared == alive, || format!("{id} uses {active} workers, of {alive} that are alive"))?;
     }
     Ok(())
+}
+
+/// A link that is thin for good, and not only during a fault, keeps its worker out while others have much better ones.
+fn is_set_aside_for_a_thin_link(world: &World, view: &WorkerView) -> bool {
+    let rate = |index: usize| world.workers[index].host.sending.rate().min(world.workers[index].host.receiving.rate());
+    let own = rate(view.info.id.number() as usize);
+    view.set_aside.as_ref().is_some_and(|it| it.symptom == Symptom::Link)
+        && world.live_workers().any(|it| rate(it) > 2.0 * own)
 }

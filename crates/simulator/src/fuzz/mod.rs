@@ -7,6 +7,7 @@ mod crowded;
 mod queries;
 mod scattered;
 mod sick;
+mod slow;
 mod strained;
 mod uneven;
 
@@ -75,6 +76,8 @@ pub struct Options {
     pub row_changes: bool,
     /// Some of the first workers have slow cores or links.
     pub uneven: bool,
+    /// Some workers get a thin or lossy link, or little CPU time, for a while.
+    pub slow: bool,
     /// The store is at times throttled or partly down, and disks may be small.
     pub strained: bool,
     /// A limit on the queries that run at once, and with it one on their execution time that only some pass.
@@ -189,7 +192,7 @@ fn play(
     world: &mut World,
     seed: u64,
     random: &mut Random,
-    Options { mix, late_readers, cut_off, uneven, strained, row_changes, .. }: Options,
+    Options { mix, late_readers, cut_off, uneven, slow, strained, row_changes, .. }: Options,
 ) -> Result<(), Violation> {
     world.add_workers(random.within(1..9));
     if uneven {
@@ -218,6 +221,9 @@ fn play(
     // The checks of blame hold only on seeds that have no other kind of fault.
     if world.settings.writes && !world.mischief.is_single_kind {
         commits::plan(world, random);
+    }
+    if slow {
+        slow::plan(world, random, span);
     }
     if strained {
         strained::plan(world, random, span);

@@ -69,7 +69,7 @@ impl Event {
                 | Self::Beat
                 | Self::ReadPeers { .. }
                 | Self::PeersRead(_)
-                | Self::Message(_, Envelope { message: ToCoordinator::Heartbeat(_), .. })
+                | Self::Message(_, Envelope { message: ToCoordinator::Heartbeat(_) | ToCoordinator::Measured(_), .. })
         )
     }
 }

@@ -57,7 +57,8 @@ impl World {
         self.measures.shuffled_bytes += bytes;
         self.measures.cross_zone_bytes += if self.share_a_zone(from, to) { 0 } else { bytes };
         self.workers[from].was_read = true;
-        self.workers[from].host.sending.pass(self.now, bytes)
+        let sent = self.workers[from].host.sending.pass(self.now, bytes);
+        self.measure_send(from, to, bytes, sent)
     }
 
     /// Returns when the bytes have passed both links.

@@ -13,6 +13,7 @@ use holdfast_scheduler::worker::{self as machine, Action};
 
 use super::fetch::Fetcher;
 use super::illness::Bout;
+use super::meter::Meter;
 use super::run::{Run, RunId};
 use super::transfer::{Download, Transfer};
 use super::{TICK, coordinator};
@@ -103,6 +104,7 @@ pub struct Worker {
     links: Vec<Link>,
     next_tick: Option<Time>,
     pub cpu: Cpu<RunId>,
+    pub(super) meter: Meter,
     pub(super) fetcher: Fetcher,
     pub(super) cpu_alarm: Option<Time>,
     /// A peer has read one of its outputs since its last tick.
@@ -149,6 +151,7 @@ impl World {
             next_tick: None,
             cpu: Cpu::new(slots, self.settings.shares),
             fetcher: Fetcher::new(self.settings.shares, self.now),
+            meter: Meter::default(),
             cpu_alarm: None,
             was_read: false,
             runs: BTreeMap::new(),

@@ -1,6 +1,7 @@
 //! Notices that something may be wrong with this worker, and lets coordinators examine it. Only they can tell whether
-//! the other workers have the same, so only they decide: see `holdfast_scheduler::owner::triage`.
+//! the other workers have the same, so only they decide: see `holdfast_scheduler::owner::health`.
 
+mod link;
 mod probes;
 mod tables;
 
@@ -9,22 +10,19 @@ use std::time::{Duration, Instant};
 
 use holdfast_protocol::{Examination, Findings, Measurements, NodeId};
 use holdfast_shuffle::Fetcher;
+pub use link::LinkProbe;
 pub use probes::Probes;
-use prometheus_client::metrics::counter::Counter;
 use tokio::task::JoinSet;
 
 use crate::compute::Pace;
+use crate::metrics::Metrics;
 
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 /// Asking the store costs money, so it is asked only while some attempt has stood still for this long.
 const STALL: Duration = Duration::from_millis(500);
-/// To measure its speed takes a moment of the worker's cores, and to compare it a moment of several workers'. So it measures
-/// only after slow steps, and complains only if that confirms them.
-const MEASURE_SPEED_EVERY: Duration = Duration::from_secs(5);
-const SLOW_PERCENT: u8 = 25;
 
 pub enum Report {
-    Unwell { slow: bool },
+    Unwell,
     Examined { coordinator: NodeId, findings: Findings },
 }
 
@@ -32,36 +30,33 @@ pub struct Health {
     probes: Arc<Probes>,
     pace: Arc<Pace>,
     fetcher: Arc<Fetcher>,
-    /// The bytes that it has served, and how many of them it has reported.
-    served: (Counter, u64),
+    metrics: Arc<Metrics>,
+    reported_sent_bytes: u64,
     measurements_due: Instant,
-    had_slow_steps: bool,
     under_way: JoinSet<Option<Report>>,
     disk_due: Instant,
     store_due: Instant,
-    speed_due: Instant,
 }
 
 impl Health {
-    pub fn new(probes: Probes, pace: Arc<Pace>, fetcher: Arc<Fetcher>, served_bytes: Counter) -> Self {
+    pub fn new(probes: Probes, pace: Arc<Pace>, fetcher: Arc<Fetcher>, metrics: Arc<Metrics>) -> Self {
         let (probes, now) = (Arc::new(probes), Instant::now());
         Self {
             probes,
             pace,
             fetcher,
-            served: (served_bytes, 0),
+            metrics,
+            reported_sent_bytes: 0,
             measurements_due: now,
-            had_slow_steps: false,
             under_way: JoinSet::new(),
             disk_due: now,
             store_due: now,
-            speed_due: now,
         }
     }
 
     /// `standstill` is that of the attempt which has gone longest without computing.
     pub fn handle_tick(&mut self, standstill: Duration) {
-        let (now, unwell) = (Instant::now(), |_| Report::Unwell { slow: false });
+        let (now, unwell) = (Instant::now(), |_| Report::Unwell);
         let has_stalled = now >= self.store_due && standstill >= STALL;
         if now >= self.disk_due || has_stalled {
             self.disk_due = now + CHECK_EVERY;
@@ -73,13 +68,6 @@ impl Health {
             let probes = self.probes.clone();
             self.under_way.spawn(async move { probes.store().await.map(unwell) });
         }
-        if std::mem::take(&mut self.had_slow_steps) && now >= self.speed_due {
-            self.speed_due = now + MEASURE_SPEED_EVERY;
-            let probes = self.probes.clone();
-            self.under_way.spawn(async move {
-                (probes.speed_percent().await? < SLOW_PERCENT).then_some(Report::Unwell { slow: true })
-            });
-        }
     }
 
     /// Returns what the worker's work has shown since the last report, if the next is due.
@@ -87,10 +75,9 @@ impl Health {
         let now = Some(Instant::now()).filter(|now| *now >= self.measurements_due)?;
         self.measurements_due = now + Measurements::EVERY;
         let ((held_us, cpu_us), (fetched, fetched_from)) = (self.pace.take(), self.fetcher.links.take());
-        let served_bytes = self.served.0.get() - self.served.1;
-        self.served.1 += served_bytes;
-        self.had_slow_steps = held_us >= 300_000 && cpu_us * 8 < held_us;
-        Some(Measurements { held_us, cpu_us, served_bytes, fetched, fetched_from })
+        let sent = self.metrics.served_bytes.get() + self.metrics.relayed_bytes.get();
+        let sent_bytes = sent - std::mem::replace(&mut self.reported_sent_bytes, sent);
+        Some(Measurements { held_us, cpu_us, sent_bytes, fetched, fetched_from })
     }
 
     pub fn examine(&mut self, coordinator: NodeId, examination: Examination) {

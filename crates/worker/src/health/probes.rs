@@ -14,6 +14,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::timeout;
 
+use super::link::LinkProbe;
 use super::tables::TableProbe;
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -26,6 +27,7 @@ pub struct Probes {
     store: Arc<dyn ObjectStore>,
     tables: TableProbe,
     client: reqwest::Client,
+    link: LinkProbe,
     /// Held by the thread that probes it, so that a hung disk takes only one.
     file: Arc<Mutex<PathBuf>>,
     cores: u32,
@@ -36,19 +38,25 @@ impl Probes {
         store: Arc<dyn ObjectStore>,
         tables: Storage,
         client: reqwest::Client,
+        link: LinkProbe,
         file: PathBuf,
         cores: u32,
     ) -> Self {
-        Self { store, tables: TableProbe::new(tables), client, file: Arc::new(Mutex::new(file)), cores }
+        Self { store, tables: TableProbe::new(tables), client, link, file: Arc::new(Mutex::new(file)), cores }
     }
 
     pub async fn examine(&self, examination: Examination) -> Findings {
-        let speed = async { if examination.speed { self.speed_percent().await } else { None } };
+        let speed = async {
+            // In turn, or the probe of the cores would slow that of the link.
+            let link = self.link.rates(&examination.link_partners).await;
+            (link, if examination.speed { self.speed_percent().await } else { None })
+        };
         let peers = join_all(examination.peers.iter().map(|(peer, url)| self.unreachable(*peer, url)));
         let tables = join_all(examination.samples.iter().map(|sample| self.tables.try_reading(sample, PATIENCE)));
-        let (disk, store, speed_percent, peers, tables) = tokio::join!(self.disk(), self.store(), speed, peers, tables);
+        let (disk, store, (link, speed_percent), peers, tables) =
+            tokio::join!(self.disk(), self.store(), speed, peers, tables);
         let unreachable = peers.into_iter().flatten().collect();
-        Findings { round: examination.round, disk, store, speed_percent, unreachable, tables }
+        Findings { round: examination.round, disk, store, speed_percent, link, unreachable, tables }
     }
 
     /// It does not sync: that would wait for all that tasks have spilled, on a sound disk too.
@@ -83,7 +91,7 @@ impl Probes {
     }
 
     /// The whole process's time counts, so that a worker does not look slow for being busy.
-    pub async fn speed_percent(&self) -> Option<u8> {
+    async fn speed_percent(&self) -> Option<u8> {
         let cpu = || ClockId::CLOCK_PROCESS_CPUTIME_ID.now().ok().map(Duration::from);
         let (threads, started, before) = (self.cores.min(MOST_SPINNERS), Instant::now(), cpu()?);
         let spin = move || while started.elapsed() < SPIN_FOR {};

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{Measurements, Transfer};
+use holdfast_protocol::{LinkRates, Measurements, Transfer};
+
+use super::Concern;
 
 /// A gauge follows about this many seconds of measurement, so a resource that stalls soon looks slow.
 const MEMORY_S: f64 = 2.0;
@@ -17,6 +19,10 @@ const FADES_IN_S: f64 = 5.0;
 const COMPARISON_FADES_IN_S: f64 = 60.0;
 /// A gauge with fewer seconds has no say in the median.
 const LEAST_FOR_MEDIAN_S: f64 = 0.001;
+/// A resource that seems slower than this is examined.
+const DOUBTED_UNDER: f64 = 0.5;
+/// So are cores that get under this share of their time, in case all do.
+const STARVED_UNDER: f64 = 0.125;
 const SLOWEST: f64 = 0.001;
 const FASTEST: f64 = 4.0;
 
@@ -33,6 +39,22 @@ pub struct Speed {
 impl Default for Speed {
     fn default() -> Self {
         Self { cpu: 1.0, sending: 1.0, receiving: 1.0 }
+    }
+}
+
+impl Speed {
+    pub(super) fn least(self) -> f64 {
+        self.cpu.min(self.sending).min(self.receiving)
+    }
+
+    /// Returns these speeds, but for the resources that examinations have `found` slow.
+    pub(super) fn at_most(self, found: Self) -> Self {
+        let limit = |own: f64, found: f64| if found < 1.0 { own.min(found).max(SLOWEST) } else { own };
+        Self {
+            cpu: limit(self.cpu, found.cpu),
+            sending: limit(self.sending, found.sending),
+            receiving: limit(self.receiving, found.receiving),
+        }
     }
 }
 
@@ -70,19 +92,21 @@ pub struct Gauges {
     processor: Gauge,
     /// Bytes, for the time that its readers waited.
     sending: Gauge,
-    /// Bytes, for the time that has passed. Many readers of one holder each get little, though its link delivers much.
-    served: Gauge,
     /// Bytes, for the time that it waited for peers.
     fetching: Gauge,
     /// The seconds that its tasks' bytes usually take from the store, for those that they took here.
     store: Gauge,
+    /// The bytes that it has sent and fetched, for the time that has passed. Many users of one link each get little, though
+    /// the link delivers much.
+    traffic: [Gauge; 2],
 }
 
 impl Gauges {
     pub fn note_own(&mut self, own: &Measurements) {
         self.cpu_share.add(own.cpu_us.min(own.held_us) as f64 / 1e6, own.held_us as f64 / 1e6);
         self.fetching.add(own.fetched.bytes as f64, own.fetched.us as f64 / 1e6);
-        self.served.add(own.served_bytes as f64, Measurements::EVERY.as_secs_f64());
+        self.traffic[0].amount += own.sent_bytes as f64;
+        self.traffic[1].amount += own.fetched.bytes as f64;
     }
 
     pub fn note_sent(&mut self, transfer: Transfer) {
@@ -98,16 +122,32 @@ impl Gauges {
     }
 
     pub fn fade(&mut self, passed: Duration) {
-        for gauge in [&mut self.cpu_share, &mut self.sending, &mut self.served, &mut self.fetching] {
+        for gauge in [&mut self.cpu_share, &mut self.sending, &mut self.fetching] {
             gauge.fade(passed.as_secs_f64(), FADES_IN_S);
         }
+        self.traffic.iter_mut().for_each(|gauge| gauge.add(0.0, passed.as_secs_f64()));
         for gauge in [&mut self.processor, &mut self.store] {
             gauge.fade(passed.as_secs_f64(), COMPARISON_FADES_IN_S);
         }
     }
 
-    pub fn speed(&self, usual: &Medians) -> Speed {
-        let served = self.served.amount / (self.served.seconds + PRIOR_S) / usual.sending;
+    /// Returns what its link has lately carried, but for its tasks' use of the store.
+    pub(super) fn traffic(&self) -> LinkRates {
+        let [sending, receiving] = self.traffic.map(|it| (it.amount / (it.seconds + PRIOR_S)) as u64);
+        LinkRates { sending, receiving }
+    }
+
+    /// Returns what should be examined. A slow processor is not, as no probe would show it.
+    pub fn concern(&self, usual: &Medians) -> Option<Concern> {
+        let Speed { sending, receiving, .. } = self.speed(usual);
+        if self.cpu_share.relative(usual.cpu_share) < DOUBTED_UNDER || self.cpu_share.relative(1.0) < STARVED_UNDER {
+            return Some(Concern::Cpu);
+        }
+        (sending.min(receiving) < DOUBTED_UNDER).then_some(Concern::Link)
+    }
+
+    pub(super) fn speed(&self, usual: &Medians) -> Speed {
+        let served = self.traffic().sending as f64 / usual.sending;
         let receiving = Gauge {
             amount: self.fetching.amount / usual.fetching + self.store.amount,
             seconds: self.fetching.seconds + self.store.seconds,
@@ -186,9 +226,10 @@ mod tests {
         let [thin, popular, ..] = speeds(|n, gauges| {
             let (each_mb, readers) = [(1, 5), (1, 50), (50, 1), (50, 1), (50, 1)][n];
             (0..readers).for_each(|_| gauges.note_sent(Transfer { bytes: each_mb * MB, us: 500_000 }));
-            gauges.note_own(&Measurements { served_bytes: each_mb * readers * MB, ..Default::default() });
+            gauges.note_own(&Measurements { sent_bytes: each_mb * readers * MB, ..Default::default() });
+            gauges.fade(Duration::from_millis(500));
         });
-        assert!(thin.sending < 0.15 && popular.sending > 0.8, "{thin:?} {popular:?}");
+        assert!(thin.sending < 0.15 && popular.sending > 0.6, "{thin:?} {popular:?}");
     }
 
     #[test]

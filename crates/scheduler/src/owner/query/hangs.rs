@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptEnd, AttemptId, ErrorCode, QueryError};
+use holdfast_protocol::{AttemptEnd, ErrorCode, NodeId, QueryError};
 
-use super::Query;
-use super::attempts::Running;
+use super::attempts::{Attempts, Running};
+use super::graph::{Graph, StageState};
 use super::speculation::STUCK_FACTOR;
 use super::stall::patience_with_store;
 use crate::owner::Shared;
@@ -13,43 +13,43 @@ use crate::owner::Shared;
 /// A worker is examined once an attempt there has had nothing from the store for this long.
 const EXAMINE_AFTER: Duration = Duration::from_secs(2);
 
-impl Query {
-    /// A worker's way to the tables can hang where no probe looks, and a stage may have no finished task to go by.
-    pub(super) fn find_hung_attempts(&mut self, shared: &mut Shared) {
-        let (now, patience) = (shared.now, patience_with_store(shared));
-        let hung_for = |attempt: &Running| attempt.hung_since.map_or(Duration::ZERO, |since| now - since);
-        for (id, attempt) in self.attempts.iter().filter(|(_, attempt)| hung_for(attempt) >= EXAMINE_AFTER) {
-            self.doubt_files(shared, attempt.worker, id.task);
+/// Looks at the attempts that hang now. A worker's way to the tables can hang where no probe looks, and a stage may have no
+/// finished task to go by. Returns the trouble that the query is in, if any has hung for long.
+pub(super) fn review(shared: &mut Shared, attempts: &Attempts, graph: &mut Graph) -> Option<QueryError> {
+    let mut has_long_hang = false;
+    for (id, attempt) in attempts.iter() {
+        let Some(hung_for) = attempt.hung_since.map(|since| shared.now - since) else { continue };
+        let (stage, is_long) = (&mut graph[id.task.stage], hung_for >= patience_with_store(shared));
+        if hung_for >= EXAMINE_AFTER {
+            doubt_files(shared, attempt.worker, stage, id.task.index);
         }
-        if self.attempts.iter().any(|(_, attempt)| hung_for(attempt) >= patience) {
-            self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, "a task's requests get no answer"));
+        if is_long && shared.fleet.sickness(attempt.worker).is_some() {
+            stage.inquiry.give_up_on(id.task.index, attempt.worker);
         }
-        let is_given_up = |id: AttemptId, attempt: &Running| {
-            hung_for(attempt) >= patience
-                && shared.fleet.sickness(attempt.worker).is_some()
-                && self.graph[id.task.stage].is_canvassing(id.task.index, attempt.worker)
-        };
-        for id in self.attempts.select(is_given_up) {
-            let worker = self.attempts.get(id).expect("it was just selected").worker;
-            self.graph[id.task.stage].stop_canvassing(id.task.index, worker);
-        }
+        has_long_hang |= is_long;
     }
+    has_long_hang.then(|| QueryError::new(ErrorCode::StoreUnavailable, "a task's requests get no answer"))
+}
 
-    /// A cancel or a time limit may end each hang before its worker is examined. But so short a wait may be a bucket that is
-    /// slow for all, which would fail probes by chance. So the worker is examined only if the stage's other tasks were much
-    /// quicker, or if it has finished no scan since it last hung.
-    pub(super) fn judge_short_hang(&self, shared: &mut Shared, id: AttemptId, attempt: &Running, end: AttemptEnd) {
-        if end == AttemptEnd::Won {
-            if attempt.metrics.scanned_bytes > 0 && attempt.metrics.store_bytes > 0 {
-                shared.triage.note_scan(attempt.worker);
-            }
-        } else if attempt.hung_since.is_some() {
-            let mean = self.graph[id.task.stage].tally().mean_run_us().map(Duration::from_micros);
-            let stands_out = mean.is_some_and(|mean| shared.now - attempt.started > mean * STUCK_FACTOR);
-            let is_repeated = shared.triage.note_short_hang(shared.now, attempt.worker, attempt.started);
-            if stands_out || is_repeated {
-                self.doubt_files(shared, attempt.worker, id.task);
-            }
+/// An attempt has ended. A cancel or a time limit may end each hang before its worker is examined. But so short a wait may be a
+/// bucket that is slow for all, which would fail probes by chance. So the worker is examined only if the stage's other tasks
+/// were much quicker, or if it has finished no scan since it last hung.
+pub(super) fn note_end(shared: &mut Shared, stage: &StageState, index: u32, attempt: &Running, end: AttemptEnd) {
+    let Some(health) = shared.fleet.health_mut(attempt.worker) else { return };
+    if end == AttemptEnd::Won {
+        if attempt.metrics.scanned_bytes > 0 && attempt.metrics.store_bytes > 0 {
+            health.note_scan();
+        }
+    } else if attempt.hung_since.is_some() {
+        let mean = stage.tally().mean_run_us().map(Duration::from_micros);
+        let stands_out = mean.is_some_and(|mean| shared.now - attempt.started > mean * STUCK_FACTOR);
+        if health.note_short_hang(shared.now, attempt.started) || stands_out {
+            doubt_files(shared, attempt.worker, stage, index);
         }
     }
+}
+
+/// Has the worker examined, on the files of this task.
+pub(super) fn doubt_files(shared: &mut Shared, worker: NodeId, stage: &StageState, index: u32) {
+    shared.fleet.doubt_files(shared.now, worker, &stage.definition().tasks[index as usize].splits);
 }

@@ -8,6 +8,7 @@ use super::congestion::most_readers;
 use super::graph::{StageState, UnderWay};
 use super::placing::Placing;
 use super::speculation::{Cutting, Decision, View};
+use super::waits::MANY_TAKEOVERS;
 use super::{Phase, Query};
 use crate::owner::Shared;
 use crate::{Event, Sabotage, Time};
@@ -42,7 +43,7 @@ impl Query {
         let is_readable = |input: &StageState| input.is_readable() || self.may_read_early(stage, input);
         is_written(stage.defined_at())
             && !self.postponed.contains(&stage.id())
-            && self.appeal.as_ref().is_none_or(|it| it.attempt.task.stage != stage.id())
+            && !stage.inquiry.holds_up_stage()
             && self.graph.is_basis_written(stage, is_written)
             && self.graph.inputs(stage.id()).all(|input| is_chosen(input) && is_readable(input))
     }
@@ -62,11 +63,13 @@ impl Query {
         if first.has_finished() && !shared.rebuilds.allows_first(shared.shares.rebuilds) {
             return false;
         }
-        if let Some((index, undecided)) = self.to_ask_at_once(shared, stage) {
+        let to_ask = stage.inquiry.to_ask_at_once(&shared.fleet, self.epoch().takeovers() >= MANY_TAKEOVERS);
+        if let Some((index, undecided)) =
+            to_ask.filter(|(index, _)| stage.need().pending().binary_search(index).is_ok())
+        {
             let task = stage.task_id(index);
             let is_free = |&worker: &NodeId| {
-                shared.triage.is_worth_asking(&shared.fleet, worker)
-                    && self.attempts.of(task).all(|(_, it)| it.worker != worker)
+                shared.fleet.is_worth_asking(worker) && self.attempts.of(task).all(|(_, it)| it.worker != worker)
             };
             let workers: Vec<_> = undecided.into_iter().filter(is_free).collect();
             if let Some(allowance) = self.allowance(shared, task).filter(|_| !workers.is_empty()) {

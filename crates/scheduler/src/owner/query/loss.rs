@@ -10,10 +10,11 @@ use holdfast_protocol::{
 use super::attempts::Running;
 use super::exchange::{COMPLAINT_LASTS, Remains, Winner};
 use super::refusals::SPELL_ENDS_AFTER;
+use super::slow_holders::{Remedy, remedy};
 use super::stall::Repair;
 use super::{Phase, Query};
 use crate::owner::Shared;
-use crate::owner::triage::Concern;
+use crate::owner::health::Concern;
 use crate::{Event, Time};
 
 /// A live holder that some reader cannot reach is asked to save its output. It may go this long without saving anything:
@@ -75,7 +76,8 @@ impl Query {
         }
     }
 
-    pub fn handle_revived(&mut self, worker: NodeId) {
+    /// The worker is no longer suspect, or has begun or ceased to send slowly.
+    pub fn review_holder(&mut self, worker: NodeId) {
         self.graph.exchanges().for_each(|it| it.review_holder(worker));
     }
 
@@ -90,6 +92,25 @@ impl Query {
     pub fn handle_set_aside(&mut self, worker: NodeId) {
         self.graph.exchanges().for_each(|it| it.call_off_restores_on(worker));
         self.speculation.look_now();
+    }
+
+    /// Has the outputs of the workers that send slowly saved or made again, where that ends their readers' wait sooner.
+    pub fn relieve_slow_holders(&mut self, shared: &mut Shared) {
+        let is_running = self.phase == Phase::Running;
+        for slow @ (holder, _) in
+            Vec::from_iter(shared.fleet.slow_senders().filter(|it| is_running && self.has_used(it.0)))
+        {
+            let remedies = self.graph.stages().iter().filter_map(|it| remedy((&self.graph, it), &shared.fleet, slow));
+            for (remedy, outputs) in Vec::from_iter(remedies) {
+                shared.counters.count(Event::SlowHolderRelieved);
+                match remedy {
+                    Remedy::Save => {
+                        self.orders.save(&mut shared.fleet, outputs.iter().filter_map(|&it| self.graph.winner(it)))
+                    }
+                    Remedy::Rebuild => self.handle_doomed(shared, holder, outputs, shared.now),
+                }
+            }
+        }
     }
 
     fn depends_on(&self, worker: NodeId) -> bool {
@@ -163,10 +184,16 @@ impl Query {
                 shared.fleet.note_silent_to_readers(holder);
             }
             match reason {
-                MissReason::HolderSilent | MissReason::HolderSlow => {}
+                MissReason::HolderSilent => {}
+                MissReason::HolderSlow => {
+                    // Either end may be the slow one.
+                    for worker in winner.holder().into_iter().chain([reader]) {
+                        shared.fleet.doubt(shared.now, worker, Concern::Link);
+                    }
+                }
                 MissReason::HolderUnreachable => {
                     if let Some(holder) = winner.holder().filter(|&holder| shared.fleet.can_examine(holder)) {
-                        shared.triage.note_concern(holder, Concern::Peer(reader));
+                        shared.fleet.doubt(shared.now, holder, Concern::Peer(reader));
                     }
                     self.doubt_holder(shared, id);
                 }
@@ -258,7 +285,7 @@ impl Query {
 
     /// The store has refused a winner to this worker from the start of `span`, and is taken to do so until its end.
     fn doubt_save(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId, span: Range<Time>) {
-        shared.triage.note_concern(worker, Concern::Own);
+        shared.fleet.doubt(shared.now, worker, Concern::Own);
         if self.refusals.note(shared, &self.graph, (worker, id), span, self.is_irreplaceable(id)) {
             self.note_repair(shared, Repair::GaveUp(id.task));
             self.replace_save(shared, id);

@@ -25,7 +25,7 @@
 //! | `flow` | How far the result is ahead of its reader |
 //! | `writer`, `checkpoints`, `waits` | How anything reaches the ledger, and what goes there for a successor |
 //! | `orders` | Which workers have something, and how to address them |
-//! | `stall`, `poison` | Whether the query is getting nowhere, or is itself what kills the workers |
+//! | `stall` | Whether the query is getting nowhere |
 //! | `probation` | Whether it may be what kills its owners |
 //! | `workload` | How much work it is, and so where it stands among the others |
 //! | `recorder`, `latency` | What people get to see of all this, and where the time went |
@@ -41,10 +41,9 @@
 //! | `zone` | In which zone do its shuffles stay? |
 //! | `riding` | Which tasks start out of turn, beside another query's that fetches the same bytes? |
 //! | `outcomes` | What happens when an attempt ends? |
-//! | `blame` | May a file be blamed, or may there be workers that have not tried it? |
-//! | `appeal` | Can the owner itself read the files that the workers cannot? |
 //! | `limits` | Has it used more than it may? |
 //! | `loss` | What is lost when a worker or an output goes? |
+//! | `slow_holders` | Are a slow worker's outputs saved, made again or left where they are? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
 //! | `handover` | When does its owner offer it to the other coordinators? |
 //! | `takeover` | How does a new owner carry on? |
@@ -52,9 +51,7 @@
 //! | `ending` | How does it end, or leave this owner? |
 //! | `view`, `invariants` | What does it show, and what must always hold? |
 
-mod appeal;
 mod attempts;
-mod blame;
 mod branches;
 mod checkpoints;
 mod commit;
@@ -78,7 +75,6 @@ mod overlap;
 mod pages;
 mod placing;
 mod planning;
-mod poison;
 mod probation;
 mod recorder;
 mod refusals;
@@ -87,6 +83,7 @@ mod restores;
 mod riding;
 mod search;
 mod settling;
+mod slow_holders;
 mod speculation;
 mod stall;
 mod standing;
@@ -116,7 +113,6 @@ use self::congestion::Congestion;
 use self::flow::Flow;
 pub(super) use self::flow::READER_GONE_AFTER;
 use self::graph::Graph;
-pub(super) use self::graph::Mishap;
 pub(super) use self::handover::Offer;
 pub use self::handover::Round;
 use self::homes::Homes;
@@ -125,13 +121,13 @@ pub(super) use self::loss::Churn;
 use self::orders::Orders;
 use self::pages::Publication;
 use self::planning::Planning;
-use self::poison::PoisonBackoff;
 use self::recorder::ProfileRecorder;
 use self::refusals::Refusals;
 use self::restores::Restorer;
 use self::search::Search;
 use self::speculation::Speculation;
 use self::stall::Stall;
+pub(super) use self::stall::patience_with_store;
 use self::takeover::Adoption;
 use self::usage::Usages;
 use self::waits::RecordedWaits;
@@ -139,6 +135,7 @@ use self::workload::Workload;
 pub(super) use self::writer::Standing;
 use self::writer::Writer;
 use self::zone::Spread;
+use super::attribution::PoisonBackoff;
 use super::placement::ZoneId;
 use super::{AppendOutcome, Shared};
 use crate::Time;
@@ -190,8 +187,8 @@ pub(super) struct Query {
     orders: Orders,
     stall: Stall,
     recorded_waits: RecordedWaits,
+    /// Since when the decision on a refused file has been deferred.
     reprieve: Option<Reprieve>,
-    appeal: Option<appeal::Appeal>,
     poison: PoisonBackoff,
     probation: probation::State,
     workload: Workload,
@@ -245,7 +242,6 @@ impl Query {
             stall: Stall::inherited(shared, log.waited),
             recorded_waits: RecordedWaits { waited: log.waited, owned_since: shared.now },
             reprieve: log.reprieve,
-            appeal: None,
             poison: PoisonBackoff::new(log),
             probation: probation::State::default(),
             workload: Workload::new(&log.acceptance),

@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptEnd, AttemptId, Entry, ErrorCode, Failure, Lane, NodeId, Output, QueryError, Save, TaskId, TaskMetrics,
+    AttemptEnd, AttemptId, Entry, ErrorCode, Failure, Lane, NodeId, Output, QueryError, Reprieve, Save, TaskId,
+    TaskMetrics,
 };
 
 use super::attempts::Running;
-use super::blame::unconfirmed;
 use super::exchange::Winner;
 use super::stall::{Repair, patience_with_store};
-use super::{Phase, Query};
-use crate::owner::Shared;
-use crate::owner::triage::Concern;
+use super::{Phase, Query, hangs};
+use crate::owner::attribution::{Decision, View, is_disk_fault, unconfirmed};
+use crate::owner::health::Concern;
+use crate::owner::{Action, Shared};
 use crate::policy::upload_part_bytes;
 use crate::{Event, Sabotage};
 
@@ -26,7 +27,7 @@ impl Query {
     pub(super) fn dismiss(&mut self, shared: &mut Shared, id: AttemptId, end: AttemptEnd) -> Option<Running> {
         let attempt = self.attempts.dismiss(&mut shared.fleet, id)?;
         self.recorder.attempt_ended(shared.now, id, &attempt, end);
-        self.judge_short_hang(shared, id, &attempt, end);
+        hangs::note_end(shared, &self.graph[id.task.stage], id.task.index, &attempt, end);
         Some(attempt)
     }
 
@@ -56,12 +57,12 @@ impl Query {
         self.orders.discard(&mut shared.fleet, worker, vec![id]);
         // Or a worker on which every task hangs could lose each too soon to be examined.
         if hung_since.is_some() {
-            self.doubt_files(shared, worker, id.task);
+            hangs::doubt_files(shared, worker, &self.graph[id.task.stage], id.task.index);
         }
         self.attempts.mark_stolen(id);
         self.write_off(shared, id, AttemptEnd::Returned);
-        let noted = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &Failure::Returned);
-        noted.expect("a task is always tried again after a return");
+        let view = self.view_for_inquiry(shared);
+        self.graph[id.task.stage].note_failure(view, id, worker, &Failure::Returned);
     }
 
     /// Limits and bills go by what workers report, and a worker's clocks may be wrong by any amount. But no attempt has
@@ -104,8 +105,8 @@ impl Query {
         let attempt = self.attempts.get(id).filter(|_| self.lane() == Lane::Dashboard);
         let Some(&Running { worker, started, metrics, .. }) = attempt else { return };
         let delay = (shared.now - started).saturating_sub(Duration::from_micros(metrics.queued_us + metrics.run_us));
-        if shared.laggards.note_report(shared.now, worker, started, delay) {
-            shared.avoid_for_a_while(worker);
+        if shared.monitor.note_report(shared.now, &mut shared.fleet, worker, started, delay) {
+            shared.fleet.note_lag(shared.now, &mut shared.counters, worker);
         }
     }
 
@@ -191,7 +192,7 @@ impl Query {
         let losers = self.attempts.of(id.task).filter(|(_, it)| is_complete || it.piece == piece);
         for (loser, attempt) in Vec::from_iter(losers.map(|(&id, &it)| (id, it))) {
             if let Some(since) = attempt.hung_since.filter(|&since| shared.now - since >= patience_with_store(shared)) {
-                shared.triage.note_lone_hang(shared.now, &mut shared.fleet, attempt.worker, since);
+                shared.monitor.note_lone_hang(shared.now, &mut shared.fleet, attempt.worker, since);
             }
             self.cancel(shared, loser, AttemptEnd::Discarded);
         }
@@ -199,22 +200,28 @@ impl Query {
 
     /// The task has all of its output, so neither it nor its files were at fault for its earlier failures.
     fn note_success(&mut self, shared: &mut Shared, task: TaskId, holder: Option<NodeId>, is_rebuild: bool) {
-        self.acquit(task);
+        if self.reprieve.take_if(|it| it.attempt.task == task).is_some() && self.phase != Phase::Ending {
+            self.writer.push(Entry::Acquitted);
+        }
         self.note_finished_reader(task.stage);
         if !is_rebuild {
             self.poison.note_progress();
         }
         let stage = &mut self.graph[task.stage];
-        if let Some(worker) = holder.filter(|&it| stage.is_canvassing(task.index, it)) {
-            shared.triage.note_needed(&mut shared.fleet, &mut shared.counters, worker);
+        if let Some(worker) = holder.filter(|&it| stage.inquiry.is_asking(task.index, it)) {
+            shared.fleet.take_back(&mut shared.counters, worker);
         }
-        for mishap in stage.note_success(task.index).into_iter().filter(|mishap| Some(mishap.worker) != holder) {
-            // When it was examined, there may have been nobody who could read these files.
-            if mishap.is_refusal {
-                let splits = &stage.definition().tasks[task.index as usize].splits;
-                shared.triage.note_doubted_files(shared.now, mishap.worker, splits);
+        for failure in stage.note_success(task.index).into_iter().filter(|it| Some(it.worker) != holder) {
+            if let Some(health) = shared.fleet.health_mut(failure.worker).filter(|_| failure.is_refusal) {
+                health.note_contradiction(shared.now, &stage.definition().tasks[task.index as usize].splits);
             }
-            shared.triage.note_lone_failure(shared.now, &mut shared.fleet, mishap);
+            shared.monitor.note_lone_failure(
+                shared.now,
+                &mut shared.fleet,
+                failure.worker,
+                failure.first,
+                failure.code,
+            );
         }
     }
 
@@ -258,13 +265,11 @@ impl Query {
         if matches!(failure, Failure::OutOfMemory(_)) && retries.has_raised_spill_level(started) {
             return;
         }
-        let mut verdict = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &failure).err();
-        if let Failure::Unreadable(_) = failure {
-            verdict = verdict.and_then(|error| self.judge_file(shared, id, error));
-        }
-        if let Some(error) = verdict {
-            self.fail(shared, error);
-        } else if let Failure::Transient(error) | Failure::Unreadable(error) = &failure {
+        let view = self.view_for_inquiry(shared);
+        let decision = self.graph[id.task.stage].note_failure(view, id, worker, &failure);
+        let goes_on = !matches!(decision, Some(Decision::Fail(_)));
+        self.carry_out(shared, id, decision);
+        if goes_on && let Failure::Transient(error) | Failure::Unreadable(error) = &failure {
             self.doubt_worker(shared, worker, id.task, &failure);
             // Each witness brings the verdict nearer, and may take long to get as far as the file.
             let retries = self.graph[id.task.stage].retries(id.task.index);
@@ -275,18 +280,43 @@ impl Query {
         }
     }
 
-    /// Has the worker examined, if the failure may be its own.
-    fn doubt_worker(&self, shared: &mut Shared, worker: NodeId, task: TaskId, failure: &Failure) {
-        let (Failure::Transient(error) | Failure::Unreadable(error)) = failure else { return };
-        shared.triage.note_concern(worker, Concern::Own);
-        if error.code != ErrorCode::DiskFull && error.code != ErrorCode::DiskFailed {
-            self.doubt_files(shared, worker, task);
+    pub fn handle_files_tried(&mut self, shared: &mut Shared, id: AttemptId, are_readable: bool) {
+        let view = self.view_for_inquiry(shared);
+        if self.graph.task(id.task).is_some() {
+            let decision = self.graph[id.task.stage].inquiry.handle_files_tried(view, id, are_readable);
+            self.carry_out(shared, id, decision.filter(|_| self.phase == Phase::Running));
         }
     }
 
-    pub(super) fn doubt_files(&self, shared: &mut Shared, worker: NodeId, task: TaskId) {
-        let splits = &self.graph[task.stage].definition().tasks[task.index as usize].splits;
-        shared.triage.note_doubted_files(shared.now, worker, splits);
+    fn view_for_inquiry<'a>(&self, shared: &'a Shared) -> View<'a> {
+        let deferred_ms = self.reprieve.map_or(0, |it| self.recorder.age_ms(shared.now).saturating_sub(it.age_ms));
+        let may_lack_inventories = self.adoption.may_lack_inventories(shared);
+        View { shared, deferred_for: Duration::from_millis(deferred_ms), may_lack_inventories }
+    }
+
+    fn carry_out(&mut self, shared: &mut Shared, attempt: AttemptId, decision: Option<Decision>) {
+        match decision {
+            Some(Decision::Defer) if self.reprieve.is_none() && self.phase != Phase::Ending => {
+                let age_ms = self.recorder.age_ms(shared.now);
+                self.writer.push(Entry::Reprieved(*self.reprieve.insert(Reprieve { attempt, age_ms })));
+            }
+            Some(Decision::TryFiles) => {
+                let splits =
+                    self.graph[attempt.task.stage].definition().tasks[attempt.task.index as usize].splits.clone();
+                shared.act(Action::TryFiles { query: self.id().clone(), attempt, splits });
+            }
+            Some(Decision::Fail(error)) => self.fail(shared, error),
+            Some(Decision::Defer) | None => {}
+        }
+    }
+
+    /// Has the worker examined, if the failure may be its own.
+    fn doubt_worker(&self, shared: &mut Shared, worker: NodeId, task: TaskId, failure: &Failure) {
+        let (Failure::Transient(error) | Failure::Unreadable(error)) = failure else { return };
+        shared.fleet.doubt(shared.now, worker, Concern::Own);
+        if !is_disk_fault(error.code) {
+            hangs::doubt_files(shared, worker, &self.graph[task.stage], task.index);
+        }
     }
 
     /// The attempt may be an earlier owner's.

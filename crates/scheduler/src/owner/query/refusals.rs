@@ -54,7 +54,9 @@ impl Refusals {
         self.ends = shared.now + SPELL_ENDS_AFTER;
         let earlier = self.outputs.get(&id).filter(|earlier| shared.now < earlier.end);
         // Time in which the worker had no store at all says nothing of this output.
-        let since = earlier.map_or(span.start, |earlier| earlier.start).max(shared.triage.last_outage_for(worker));
+        let since = earlier
+            .map_or(span.start, |earlier| earlier.start)
+            .max(shared.monitor.last_outage_for(&shared.fleet, worker));
         self.outputs.insert(id, since..span.end);
 
         let longest = shared.settings.stall_timeout / 2;
@@ -65,7 +67,7 @@ impl Refusals {
             () if self.outputs.len() == 1 && has_inputs() => PATIENCE_WITH_ONE.min(longest),
             () => longest,
         };
-        let is_given_up = shared.now >= since + patience && shared.triage.has_cleared_any(since + patience);
+        let is_given_up = shared.now >= since + patience && shared.monitor.has_cleared_any(since + patience);
         self.is_lasting |= is_given_up && self.outputs.len() > 1;
         is_given_up
     }

@@ -1,6 +1,6 @@
 //! The order in which a query's parts take their turns: with each tick, each second, and after any event.
 
-use super::{Phase, Query};
+use super::{Phase, Query, hangs};
 use crate::owner::Shared;
 
 impl Query {
@@ -18,9 +18,12 @@ impl Query {
     pub fn review(&mut self, shared: &mut Shared) {
         if self.phase == Phase::Running {
             self.speculation.look_now();
-            self.find_hung_attempts(shared);
+            if let Some(error) = hangs::review(shared, &self.attempts, &mut self.graph) {
+                self.stall.note_trouble(error);
+            }
             self.repeat_grants(shared);
             self.insure_choices(shared);
+            self.relieve_slow_holders(shared);
             self.replace_doomed(shared);
             self.start_restores(shared, true);
         }

@@ -25,7 +25,7 @@ const PATIENCE_PARTS_OF_LIMIT: u32 = 3;
 
 /// How long an attempt may get nothing from the store before another way is tried. That needs time to work before the
 /// query is given up.
-pub(super) fn patience_with_store(shared: &Shared) -> Duration {
+pub fn patience_with_store(shared: &Shared) -> Duration {
     (shared.settings.stall_timeout / PATIENCE_PARTS_OF_LIMIT).min(LONGEST_PATIENCE)
 }
 

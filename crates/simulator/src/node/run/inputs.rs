@@ -71,6 +71,9 @@ impl World {
         let asked = self.now + self.settings.network_delay * 2 * rounds as u32;
         let received = self.workers[worker].host.receiving.pass(self.now, haul.peer_bytes + haul.store_bytes);
         let from_peers = asked.max(received).max(haul.sent);
+        if haul.peer_bytes > 0 {
+            self.workers[worker].meter.note_fetched(self.now, haul.peer_bytes, from_peers);
+        }
         if haul.store_requests == 0 {
             return from_peers;
         }

@@ -8,7 +8,7 @@ use holdfast_scheduler::Time;
 use super::{Doing, Run, RunId, store_unavailable};
 use crate::model::planner::Flaw;
 use crate::node::fetch::Fetch;
-use crate::node::illness::{Bout, Illness, SLOWDOWN};
+use crate::node::illness::{Bout, Illness};
 use crate::world::{QueryIndex, World};
 
 pub(super) enum Step {
@@ -28,9 +28,11 @@ impl World {
         self.report_reading(worker, id, &mut run, blocked);
         run.doing = match next {
             Step::Compute { cpu, input_arrives } => {
-                let slowdown = self.feel(worker, Illness::Slow).map_or(1, |_| SLOWDOWN);
+                let slowdown = self.feel_slow_cores(worker);
                 let node = &mut self.workers[worker];
-                node.cpu.start(self.now, id, cpu.mul_f64(node.slowdown) * slowdown, run.ticket.clone());
+                let held = cpu.mul_f64(node.slowdown * slowdown);
+                node.meter.note_step(held, cpu.mul_f64(node.slowdown));
+                node.cpu.start(self.now, id, held, run.ticket.clone());
                 self.measures.cpu += cpu;
                 self.watch_cpu(worker);
                 Doing::Computing { input_arrives }

@@ -181,9 +181,10 @@ impl Exchange {
         let Some(winner) = self.winner_mut(id) else { return };
         winner.note_save(bundled);
         let was_doubted = winner.doubted.take().is_some();
-        self.stale |= was_missing;
+        let has_moved = winner.holder().is_some_and(|holder| fleet.sends_slowly(holder));
+        self.stale |= was_missing || has_moved;
         // Readers try an output's own key unasked, so then only those who wait are worth a patch.
-        if was_doubted || was_missing || bundled.is_some() {
+        if was_doubted || was_missing || has_moved || bundled.is_some() {
             self.readers.note_change(id.task.index);
         }
     }

@@ -87,14 +87,15 @@ impl Winner {
         self.output.saved || self.server(fleet).is_some()
     }
 
-    /// Whether it is saved, and its holder has gone or may be about to.
+    /// Whether it is saved, and its holder has gone, may be about to, or is much slower than the store.
     pub fn is_left_to_store(&self, fleet: &Fleet) -> bool {
-        self.output.saved && self.holder.is_none_or(|holder| fleet.is_draining(holder) || fleet.is_suspect(holder))
+        self.output.saved && self.server(fleet).is_none_or(|holder| fleet.is_draining(holder))
     }
 
     /// The worker that serves it. Readers do better to wait for a rebuild, or go to the store, than to hang on a silent holder.
+    /// They also prefer the store to a holder that sends slowly.
     pub(super) fn server(&self, fleet: &Fleet) -> Option<NodeId> {
-        self.holder.filter(|&holder| !fleet.is_suspect(holder))
+        self.holder.filter(|&holder| !(fleet.is_suspect(holder) || (self.output.saved && fleet.sends_slowly(holder))))
     }
 
     /// Readers that are told of a bundle try the output's own key too, so a place in a bundle is never forgotten.

@@ -3,7 +3,6 @@
 //! Each stage's exchange knows where its outputs are. This folder has what spans stages: which tasks must run, and which
 //! history they belong to. Each method that changes a fact also notes whether lineage has to be traced again.
 
-mod canvass;
 mod choices;
 mod invariants;
 mod lineage;
@@ -19,7 +18,6 @@ use std::time::Duration;
 use holdfast_protocol::{AttemptId, Generation, Hold, NodeId, Output, Piece, Save, Stage, StageId, TaskId};
 
 pub use self::lineage::UnderWay;
-pub use self::retries::Mishap;
 pub use self::stage::StageState;
 use super::exchange::{Exchange, TaskState, Winner};
 use crate::Time;

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    Attempt, AttemptId, Choice, Failure, Generation, Hold, NodeId, Output, Piece, QueryError, Read, Repeatability,
-    Sink, Stage, StageId, StageSizes, TaskId,
+    Attempt, AttemptId, Choice, Failure, Generation, Hold, NodeId, Output, Piece, Read, Repeatability, Sink, Stage,
+    StageId, StageSizes, TaskId,
 };
 
-use super::canvass::Canvass;
 use super::lineage::Need;
-use super::retries::{Mishap, Retries};
+use super::retries::Retries;
 use super::tally::Tally;
 use crate::owner::Shared;
+use crate::owner::attribution::{Decision, Inquiry, TaskFailure, View};
 use crate::owner::query::exchange::{Exchange, TaskState, Winner};
 
 #[derive(Debug)]
@@ -27,9 +27,7 @@ pub struct StageState {
     pub(super) retries: Vec<Retries>,
     /// It has crashed a worker, so until it has finished no other task starts.
     pub(super) on_trial: Option<u32>,
-    pub(super) canvass: Option<Canvass>,
-    /// The first of the unfinished tasks to have been refused a file.
-    pub(super) first_refused: Option<u32>,
+    pub inquiry: Inquiry,
     pub(super) need: Need,
     /// Each task that is wanted has finished once, so its consumers have been let go. From then on
     /// they start even while some of it is being rebuilt.
@@ -49,8 +47,7 @@ impl StageState {
             depth,
             volatile,
             on_trial: None,
-            canvass: None,
-            first_refused: None,
+            inquiry: Inquiry::default(),
             choice: None,
             basis: None,
             opened: false,
@@ -174,9 +171,11 @@ impl StageState {
 
     /// Takes the task or its piece off the queue. Returns whether the task has had an attempt before.
     pub fn launch(&mut self, index: u32, piece: Piece, at_ms: u64) -> bool {
-        let is_canvassed =
-            self.canvass.as_ref().is_some_and(|it| it.index == index) || self.first_refused == Some(index);
-        assert!(self.need.dequeue(index, piece) || is_canvassed, "{:?} is not pending", self.task_id(index));
+        assert!(
+            self.need.dequeue(index, piece) || self.inquiry.is_about(index),
+            "{:?} is not pending",
+            self.task_id(index)
+        );
         let rerun = self.task(index).was_launched();
         self.exchange.note_launched(index);
         self.tally.count_launch(rerun, at_ms);
@@ -214,26 +213,30 @@ impl StageState {
         self.exchange.forget_readers();
     }
 
-    /// Returns the error if the task is not to be tried again.
+    /// Returns what follows from the failure, besides another attempt.
     pub fn note_failure(
         &mut self,
-        shared: &Shared,
-        index: u32,
+        view: View<'_>,
+        id: AttemptId,
         worker: NodeId,
         failure: &Failure,
-    ) -> Result<(), QueryError> {
+    ) -> Option<Decision> {
         self.exchange.stale = true;
-        let noted = self.retries[index as usize].note(shared, worker, failure);
+        let (shared, retries) = (view.shared, &mut self.retries[id.task.index as usize]);
+        let error = retries.note(shared, worker, failure).err();
         match failure {
-            Failure::Unreadable(_) => return self.note_refusal(shared, index, worker, noted.err()).map_or(Ok(()), Err),
+            Failure::Unreadable(error) => {
+                let is_missing = |index| self.need.is_missing(index);
+                return self.inquiry.handle_refusal(view, (id, worker, error), &retries.failures, is_missing);
+            }
             Failure::Transient(_)
-                if shared.fleet.sickness(worker).is_some() || self.retries(index).cannot_witness(shared, worker) =>
+                if shared.fleet.sickness(worker).is_some() || retries.failures.rule_out(shared, worker) =>
             {
-                self.stop_canvassing(index, worker);
+                self.inquiry.give_up_on(id.task.index, worker);
             }
             _ => {}
         }
-        noted
+        error.map(Decision::Fail)
     }
 
     pub fn put_on_trial(&mut self, index: u32) {
@@ -257,10 +260,9 @@ impl StageState {
     }
 
     /// Returns the task's earlier failures, which this success may put down to their workers.
-    pub fn note_success(&mut self, index: u32) -> Vec<Mishap> {
+    pub fn note_success(&mut self, index: u32) -> Vec<TaskFailure> {
         self.exchange.stale |= self.on_trial.take_if(|tried| *tried == index).is_some();
-        self.end_canvass(index);
-        self.first_refused.take_if(|first| *first == index);
-        self.retries[index as usize].take_mishaps()
+        self.inquiry.handle_success(index);
+        self.retries[index as usize].failures.take()
     }
 }

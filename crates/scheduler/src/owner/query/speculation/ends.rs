@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Lane, NodeId, Symptom};
+use holdfast_protocol::{AttemptId, Lane, NodeId};
 
 use super::View;
 use super::estimates::{Backlog, Size};
@@ -39,9 +39,8 @@ impl View<'_> {
     /// Whether the attempt is not to be counted on at all, so that its task needs another sooner or later.
     pub(super) fn never_ends(&self, id: AttemptId, attempt: &Running) -> bool {
         let (now, fleet, settings) = (self.shared.now, &self.shared.fleet, &self.shared.settings);
-        // Attempts that are going to fail will say so themselves.
-        let is_sick = fleet.sickness(attempt.worker).is_some_and(|it| it.symptom != Symptom::Tasks)
-            && !self.stage.is_canvassing(id.task.index, attempt.worker);
+        let is_sick =
+            fleet.health(attempt.worker).may_hang() && !self.stage.inquiry.is_asking(id.task.index, attempt.worker);
         // A second attempt of a short task costs less than the wait to learn whether its worker has gone.
         let is_short = self.attempts.lane() == Lane::Dashboard
             || self.mean_run().is_some_and(|mean| mean + settings.overdue_after() <= settings.suspect_after);

@@ -183,7 +183,7 @@ impl Speculation {
             // Its task's pieces are racing it already.
             () if attempt.piece.is_none() && stage.task(index).is_cut() => None,
             // Only this worker can say whether it may read the file.
-            () if stage.is_canvassing(index, attempt.worker) => None,
+            () if stage.inquiry.is_asking(index, attempt.worker) => None,
             // Until it reports it seems not to have begun, though it may be about to end.
             () if attempt.metrics == TaskMetrics::default() => None,
             () if size.whole.seconds() < LEAST_WORK_S || !view.may_relaunch => None,

@@ -3,17 +3,17 @@
 //! Suspicion comes early and is cheap, since it only starts speculative attempts. Death comes late and is final for
 //! whatever the worker had.
 
+mod health;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptId, Envelope, Epoch, Holding, Lane, Load, Measurements, NodeId, QueryId, Risk, Sickness, ToCoordinator,
-    ToWorker, WorkerInfo,
+    AttemptId, Envelope, Epoch, Holding, Lane, Load, NodeId, QueryId, Risk, ToCoordinator, ToWorker, WorkerInfo,
 };
 
-use super::health::{Gauges, Medians, Speed};
-use super::losses::Losses;
+use super::health::{Health, Medians};
 use super::placement::{Occupancy, Placement};
 use super::{Action, NodeState, Settings, WorkerView};
 use crate::Time;
@@ -23,13 +23,6 @@ use crate::session::{Received, Session};
 
 /// How long a worker that has gone is remembered, so that it is known for a zombie if it comes back.
 const REMEMBER_GONE: Duration = Duration::from_secs(600);
-/// How long a notice or a death counts against its pool.
-const POOL_MEMORY: Duration = Duration::from_secs(60);
-/// A pool is drying up if it has lately lost this many workers, as fewer may be chance, and they are a quarter of it.
-const DRYING_LOSSES: usize = 3;
-const DRYING_PARTS: usize = 4;
-/// Where losses are common, so are clusters of them. They must be that many beyond this multiple of the usual number.
-const CHANCE_FACTOR: f64 = 3.0;
 /// Workers wait much longer for a coordinator than it does for them, so its heartbeats can be rarer than theirs.
 const HEARTBEATS_PER_REPLY: u32 = 3;
 
@@ -43,13 +36,11 @@ struct Member {
     is_silent_to_readers: bool,
     last_beat_sent: Time,
     draining: bool,
-    /// Why it is set aside, if it is.
-    sickness: Option<Sickness>,
     gone_since: Option<Time>,
     /// It has come back from the dead, and has yet to show that it has heard of its expulsion.
     is_expelled: bool,
     occupancy: Occupancy,
-    gauges: Gauges,
+    health: Health,
     answered_round: u64,
     /// What has come so far of an inventory, in this session.
     inventory: BTreeMap<QueryId, Holding>,
@@ -71,6 +62,9 @@ pub(super) struct Fleet {
     inactive: BTreeSet<NodeId>,
     /// This coordinator's, by lane.
     attempts: [usize; 3],
+    /// The members that have lately answered late.
+    laggards: BTreeSet<NodeId>,
+    slow_senders: BTreeSet<NodeId>,
     medians: Medians,
     speeds_reviewed: Time,
     pub placement: Placement,
@@ -84,6 +78,8 @@ impl Fleet {
             suspects: BTreeSet::new(),
             inactive: BTreeSet::new(),
             attempts: [0; 3],
+            laggards: BTreeSet::new(),
+            slow_senders: BTreeSet::new(),
             medians: Medians::default(),
             speeds_reviewed: Time::default(),
             placement: Placement::new(me),
@@ -113,11 +109,10 @@ impl Fleet {
             is_silent_to_readers: false,
             last_beat_sent: Time::default(),
             draining: before.as_ref().is_some_and(|before| before.draining),
-            sickness: before.as_ref().and_then(|before| before.sickness.clone()),
             gone_since: None,
             is_expelled,
-            gauges: before.as_ref().map(|before| before.gauges).unwrap_or_default(),
-            occupancy: before.map(|before| before.occupancy).unwrap_or_default(),
+            occupancy: before.as_ref().map(|before| before.occupancy).unwrap_or_default(),
+            health: before.map(|before| before.health).unwrap_or_default(),
             answered_round: 0,
             inventory: BTreeMap::new(),
         };
@@ -212,14 +207,6 @@ impl Fleet {
         self.members.get(&id).is_some_and(|member| member.draining)
     }
 
-    pub fn sickness(&self, id: NodeId) -> Option<&Sickness> {
-        self.members.get(&id)?.sickness.as_ref()
-    }
-
-    pub fn set_sickness(&mut self, id: NodeId, sickness: Option<Sickness>) {
-        self.update(id, |member| member.sickness = sickness);
-    }
-
     /// Returns those that are silent, set aside or draining.
     pub fn inactive(&self) -> &BTreeSet<NodeId> {
         &self.inactive
@@ -265,7 +252,7 @@ impl Fleet {
     pub fn set_gone(&mut self, now: Time, id: NodeId) {
         self.disconnect(id);
         self.suspects.remove(&id);
-        self.update(id, |member| member.gone_since = Some(now));
+        self.update(id, |member| (member.gone_since, member.health) = (Some(now), Health::default()));
     }
 
     pub fn set_load(&mut self, id: NodeId, load: Load) {
@@ -275,10 +262,6 @@ impl Fleet {
         if tasks(std::mem::replace(&mut member.occupancy.reported, load)) != tasks(load) {
             self.reindex(id);
         }
-    }
-
-    pub fn set_lagging(&mut self, id: NodeId, lagging: bool) {
-        self.update(id, |member| member.occupancy.lagging = lagging);
     }
 
     pub fn attempt_started(&mut self, id: NodeId, lane: Lane) {
@@ -312,6 +295,10 @@ impl Fleet {
         let loads = self.members.values().filter(|it| it.gone_since.is_none()).map(|it| it.occupancy.reported);
         let limited = loads.clone().filter(|load| load.store_is_limit).count();
         (loads.clone().map(|load| load.store_bytes_per_s).sum(), 2 * limited > loads.count())
+    }
+
+    pub fn store_bytes_per_s(&self, id: NodeId) -> u64 {
+        self.members.get(&id).map_or(0, |member| member.occupancy.reported.store_bytes_per_s)
     }
 
     /// Whether the worker's requests to the store wait for each other, and those whose turn it is get their bytes.
@@ -392,45 +379,22 @@ impl Fleet {
             if let Some(session) = member.session.as_mut().filter(|_| due) {
                 member.last_beat_sent = now;
                 let upload_bytes_per_s = if member.draining { shares.each_drain } else { shares.each_write_behind };
-                let risk = if member.occupancy.at_risk { endangered(risk) } else { risk };
+                let risk = if member.health.is_at_risk { endangered(risk) } else { risk };
                 let envelope = session.wrap(ToWorker::Heartbeat { upload_bytes_per_s, risk });
                 self.outbox.push(Action::Send { worker, envelope });
             }
         }
     }
 
-    /// Forgets workers that went long ago, and marks the pools that are drying up: reclaims come by the pool.
-    pub fn review_pools(&mut self, now: Time, losses: &Losses) {
+    pub fn forget_long_gone(&mut self, now: Time) {
         self.members.retain(|_, member| member.gone_since.is_none_or(|since| now - since < REMEMBER_GONE));
-        let mut pools = BTreeMap::<&str, (usize, usize)>::new();
-        for member in self.members.values() {
-            if member.gone_since.is_none_or(|since| now - since < POOL_MEMORY) {
-                let (leaving, all) = pools.entry(&member.info.pool).or_default();
-                *leaving += usize::from(member.draining || member.gone_since.is_some());
-                *all += 1;
-            }
-        }
-        let usual_share = losses.usual_share(POOL_MEMORY);
-        let is_drying = |&(leaving, all): &(usize, usize)| {
-            let by_chance = (CHANCE_FACTOR * usual_share * all as f64).round() as usize;
-            pools.len() > 1 && leaving >= DRYING_LOSSES + by_chance && leaving * DRYING_PARTS >= all
-        };
-        let is_at_risk =
-            |member: &Member| member.occupancy.reported.warned || pools.get(&*member.info.pool).is_some_and(is_drying);
-        let changed: Vec<_> = (self.members.iter())
-            .filter(|(_, member)| member.occupancy.at_risk != is_at_risk(member))
-            .map(|(&id, _)| id)
-            .collect();
-        for id in changed {
-            self.update(id, |member| member.occupancy.at_risk ^= true);
-        }
     }
 
     pub fn views(&self) -> impl Iterator<Item = WorkerView> {
         self.members.values().map(|member| WorkerView {
             info: member.info.clone(),
             state: self.state(member),
-            set_aside: member.sickness.clone().filter(|_| member.gone_since.is_none()),
+            set_aside: member.health.sickness.clone(),
             notice_source_fails: member.occupancy.reported.notice_source_fails,
             attempts: member.occupancy.total(),
             unsaved_bytes: member.occupancy.reported.unsaved_bytes,
@@ -457,7 +421,7 @@ impl Fleet {
             Member { gone_since: Some(_), .. } => NodeState::Gone,
             _ if self.is_suspect(member.info.id) => NodeState::Suspect,
             Member { draining: true, .. } => NodeState::Draining,
-            Member { sickness: Some(_), .. } => NodeState::Suspect,
+            _ if member.health.sickness.is_some() => NodeState::Suspect,
             _ => NodeState::Active,
         }
     }
@@ -470,53 +434,17 @@ impl Fleet {
     }
 
     fn reindex(&mut self, id: NodeId) {
+        match self.health(id).slow_sending() {
+            Some(_) => self.slow_senders.insert(id),
+            None => self.slow_senders.remove(&id),
+        };
         match self.members.get(&id).map(|member| self.state(member)) {
             Some(NodeState::Draining | NodeState::Suspect) => self.inactive.insert(id),
             _ => self.inactive.remove(&id),
         };
         match self.members.get(&id).filter(|member| self.state(member) == NodeState::Active) {
-            Some(member) => self.placement.set(&member.info, member.occupancy),
+            Some(member) => self.placement.set(&member.info, member.occupancy, &member.health),
             None => self.placement.remove(id),
         }
-    }
-}
-
-#[allow(dead_code, reason = "predictions are about to use these")]
-impl Fleet {
-    pub fn speed(&self, id: NodeId) -> Speed {
-        self.members.get(&id).map_or_else(Speed::default, |member| member.gauges.speed(&self.medians))
-    }
-
-    /// Returns the median rate of a link between workers.
-    pub fn usual_bytes_per_s(&self) -> f64 {
-        self.medians.sending
-    }
-
-    pub fn risk(&self, id: NodeId, losses: &Losses) -> Risk {
-        let is_at_risk = self.members.get(&id).is_some_and(|member| member.occupancy.at_risk);
-        if is_at_risk { endangered(losses.risk()) } else { losses.risk() }
-    }
-
-    /// A task has taken so much CPU time on the worker, where those of its stage usually take `usual`.
-    pub fn note_task_cpu(&mut self, id: NodeId, usual: Duration, took: Duration) {
-        self.members.entry(id).and_modify(|member| member.gauges.note_task_cpu(usual, took));
-    }
-
-    /// The worker has waited so long for bytes from the store, which in their stage usually take `usual`.
-    pub fn note_store_wait(&mut self, id: NodeId, usual: Duration, took: Duration) {
-        self.members.entry(id).and_modify(|member| member.gauges.note_store_wait(usual, took));
-    }
-
-    pub fn note_measurements(&mut self, id: NodeId, measurements: &Measurements) {
-        self.members.entry(id).and_modify(|member| member.gauges.note_own(measurements));
-        for &(holder, transfer) in &measurements.fetched_from {
-            self.members.entry(holder).and_modify(|member| member.gauges.note_sent(transfer));
-        }
-    }
-
-    pub fn review_speeds(&mut self, now: Time) {
-        let passed = now - std::mem::replace(&mut self.speeds_reviewed, now);
-        self.members.values_mut().for_each(|member| member.gauges.fade(passed));
-        self.medians.update(self.members.values().filter(|it| it.gone_since.is_none()).map(|it| &it.gauges));
     }
 }

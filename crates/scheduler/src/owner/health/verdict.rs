@@ -4,9 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_protocol::{Findings, NodeId, Reading, Sickness, Symptom};
 
-/// A worker is slow if it has under this fraction of the usual speed. Busy machines differ by less.
-const SLOW_DIVISOR: u32 = 4;
-
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Verdict {
     pub own: BTreeMap<NodeId, Sickness>,
@@ -15,8 +12,6 @@ pub struct Verdict {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     /// For each worker that cannot read a sample which one of the panel can, the first such.
     pub failed_samples: BTreeMap<NodeId, usize>,
-    /// Workers that are set aside, and can read a sample which none of the panel can.
-    pub needed: BTreeSet<NodeId>,
 }
 
 /// The answers of one round. Whoever did not answer is left to the heartbeats, and counts for nothing here.
@@ -25,37 +20,26 @@ pub struct Evidence<'a> {
     /// Workers that take tasks, chosen without regard to their health.
     pub panel: &'a BTreeSet<NodeId>,
     pub set_aside: &'a BTreeSet<NodeId>,
-    pub usual_speed_percent: u8,
+    /// The workers whose cores or links are slow.
+    pub slow: BTreeMap<NodeId, Sickness>,
 }
 
 impl Evidence<'_> {
     /// A worker with several symptoms is given the one that could cause the others.
     pub fn verdict(&self) -> Verdict {
         let mut verdict = Verdict::default();
-        self.judge_speed(&mut verdict);
+        let with = |symptom| self.slow.clone().into_iter().filter(move |(_, it)| it.symptom == symptom);
+        verdict.own.extend(with(Symptom::Slow));
         self.judge_probe(&mut verdict, Symptom::Disk, |findings| findings.disk.as_ref());
         self.judge_probe(&mut verdict, Symptom::Store, |findings| findings.store.as_ref());
         self.judge_tables(&mut verdict);
         self.judge_peers(&mut verdict);
+        verdict.own = with(Symptom::Link).chain(verdict.own).collect();
         verdict
     }
 
     fn panelists(&self) -> impl Iterator<Item = &Findings> {
         self.panel.iter().filter_map(|worker| self.findings.get(worker))
-    }
-
-    fn judge_speed(&self, verdict: &mut Verdict) {
-        let usual = u32::from(self.usual_speed_percent);
-        if usual * SLOW_DIVISOR < 100 && self.panelists().any(|findings| findings.speed_percent.is_some()) {
-            let message = format!("the workers get {usual}% of their cores' time");
-            verdict.shared.push(Sickness { symptom: Symptom::Slow, message });
-        }
-        for (&worker, findings) in self.findings {
-            if let Some(own) = findings.speed_percent.filter(|&own| u32::from(own) * SLOW_DIVISOR < usual) {
-                let message = format!("it gets {own}% of its cores' time, where others get {usual}%");
-                verdict.own.insert(worker, Sickness { symptom: Symptom::Slow, message });
-            }
-        }
     }
 
     fn judge_probe(&self, verdict: &mut Verdict, symptom: Symptom, fault: fn(&Findings) -> Option<&String>) {
@@ -75,17 +59,12 @@ impl Evidence<'_> {
     fn judge_tables(&self, verdict: &mut Verdict) {
         for (&worker, findings) in self.findings {
             for (sample, reading) in findings.tables.iter().enumerate() {
-                let mut of_panel = self.panelists().map(|it| it.tables.get(sample));
-                match reading {
-                    Reading::Failed(message) if of_panel.any(|it| it == Some(&Reading::Done)) => {
-                        verdict.failed_samples.entry(worker).or_insert(sample);
-                        let sickness = Sickness { symptom: Symptom::Tables, message: message.clone() };
-                        verdict.own.entry(worker).or_insert(sickness);
-                    }
-                    Reading::Done if of_panel.all(|it| matches!(it, Some(Reading::Failed(_)))) => {
-                        verdict.needed.extend(self.set_aside.get(&worker));
-                    }
-                    _ => {}
+                if let Reading::Failed(message) = reading
+                    && self.panelists().any(|it| it.tables.get(sample) == Some(&Reading::Done))
+                {
+                    verdict.failed_samples.entry(worker).or_insert(sample);
+                    let sickness = Sickness { symptom: Symptom::Tables, message: message.clone() };
+                    verdict.own.entry(worker).or_insert(sickness);
                 }
             }
         }
@@ -128,10 +107,10 @@ mod tests {
     use super::*;
 
     /// Of four workers: the numbers of those that are blamed, and the symptoms that all share.
-    fn judge(usual_speed_percent: u8, findings: impl Fn(u64) -> Findings) -> (Vec<u64>, Vec<Symptom>) {
+    fn judge(findings: impl Fn(u64) -> Findings) -> (Vec<u64>, Vec<Symptom>) {
         let findings: BTreeMap<_, _> = (0..4).map(|number| (id(number), findings(number))).collect();
         let (panel, set_aside) = (&findings.keys().copied().collect(), &BTreeSet::new());
-        let verdict = Evidence { findings: &findings, panel, set_aside, usual_speed_percent }.verdict();
+        let verdict = Evidence { findings: &findings, panel, set_aside, slow: BTreeMap::new() }.verdict();
         (verdict.own.keys().map(|id| id.number()).collect(), verdict.shared.iter().map(|it| it.symptom).collect())
     }
 
@@ -142,16 +121,8 @@ mod tests {
     #[test]
     fn a_probe_blames_a_worker_only_if_another_passes_it() {
         let refused = |below| move |n| Findings { store: (n < below).then(String::new), ..Findings::default() };
-        assert_eq!(judge(100, refused(3)), (vec![0, 1, 2], vec![]));
-        assert_eq!(judge(100, refused(4)), (vec![], vec![Symptom::Store]));
-    }
-
-    #[test]
-    fn speed_is_judged_against_the_others() {
-        let at =
-            |percent: [u8; 4]| move |n| Findings { speed_percent: Some(percent[n as usize]), ..Findings::default() };
-        assert_eq!(judge(90, at([5, 40, 90, 100])), (vec![0], vec![]));
-        assert_eq!(judge(6, at([5, 4, 6, 7])), (vec![], vec![Symptom::Slow]));
+        assert_eq!(judge(refused(3)), (vec![0, 1, 2], vec![]));
+        assert_eq!(judge(refused(4)), (vec![], vec![Symptom::Store]));
     }
 
     #[test]
@@ -162,8 +133,8 @@ mod tests {
                 ..Findings::default()
             }
         };
-        assert_eq!(judge(100, cut(|from, to| to == 1 && from > 1)), (vec![1], vec![]));
-        assert_eq!(judge(100, cut(|_, to| to == 4)), (vec![], vec![]), "it has not answered");
-        assert_eq!(judge(100, cut(|from, to| from / 2 != to / 2)), (vec![], vec![Symptom::Peers]));
+        assert_eq!(judge(cut(|from, to| to == 1 && from > 1)), (vec![1], vec![]));
+        assert_eq!(judge(cut(|_, to| to == 4)), (vec![], vec![]), "it has not answered");
+        assert_eq!(judge(cut(|from, to| from / 2 != to / 2)), (vec![], vec![Symptom::Peers]));
     }
 }

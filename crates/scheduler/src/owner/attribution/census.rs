@@ -6,7 +6,8 @@ use std::time::Duration;
 use holdfast_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::Shared;
+use crate::owner::Shared;
+use crate::owner::health::Monitor;
 
 /// How long workers take to find a coordinator that has just started.
 const DISCOVERY: Duration = Duration::from_millis(1500);
@@ -25,7 +26,7 @@ const WORKERS_NAMED: usize = 16;
 
 /// What a coordinator tells its peers of its workers, silent ones included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Census {
+pub struct Census {
     workers: usize,
     /// Those with the lowest ids.
     named: Vec<NodeId>,
@@ -33,14 +34,14 @@ pub(super) struct Census {
 }
 
 impl Shared {
-    pub(super) fn census(&self) -> Census {
+    pub fn census(&self) -> Census {
         let workers = || self.fleet.members().filter(|&it| self.fleet.is_staying(it));
         let named = workers().take(WORKERS_NAMED).collect();
         Census { workers: workers().count(), named, misses_workers: self.misses_workers() }
     }
 
     /// Whether the workers have had time to find this coordinator.
-    pub(super) fn is_discovered(&self) -> bool {
+    pub fn is_discovered(&self) -> bool {
         let up_for = self.now - self.started;
         up_for >= DISCOVERY && (self.now - self.last_arrival >= ARRIVAL_GAP || up_for >= LONGEST_DISCOVERY)
     }
@@ -66,6 +67,6 @@ impl Shared {
     fn misses_workers(&self) -> bool {
         let left = self.fleet.left_within(self.now, self.patience_with_replacements());
         let staying = self.fleet.members().filter(|&it| self.fleet.is_staying(it)).count();
-        left > 0 && (left * LEFT_PARTS >= left + staying || self.triage.workers_disagree(self.now))
+        left > 0 && (left * LEFT_PARTS >= left + staying || Monitor::workers_disagree(self.now, &self.fleet))
     }
 }

@@ -24,7 +24,7 @@ const BACKOFF: Backoff = Backoff::from_millis(500, 32_000);
 const LEAST_TRIAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
-pub(super) struct PoisonBackoff {
+pub struct PoisonBackoff {
     crashes: BTreeSet<AttemptId>,
     panics: BTreeSet<AttemptId>,
     strikes: u32,

@@ -1,0 +1,120 @@
+//! Whether the probes of a worker's cores and link show it to be slow, beside those of a panel.
+
+use holdfast_protocol::{Findings, LinkRates, Sickness, Symptom};
+
+use super::speeds::{Speed, median};
+
+/// Cores are slow under this share of the others' CPU time,
+const SLOW_CPU: f64 = 0.5;
+/// or under this one if the others are themselves short of it, since workers on crowded machines differ more by chance.
+const SLOW_CPU_IF_CROWDED: f64 = 0.25;
+const CROWDED_PERCENT: f64 = 70.0;
+const SLOW_LINK: f64 = 1.0 / 3.0;
+/// A slow worker must reach this multiple of the threshold to be well, since a probe is short, and the next may be luckier.
+const CURE_FACTOR: f64 = 2.0;
+const MOST_FOR_CURE: f64 = 0.7;
+/// A link that gives each core a gigabit a second keeps it busy, however much more the other links carry.
+const ENOUGH_BYTES_PER_SLOT_S: f64 = 125e6;
+
+/// The medians of the last panel whose speed was measured.
+#[derive(Clone, Copy, Debug)]
+pub struct Usual {
+    cpu_percent: f64,
+    /// The lower of the two directions, since a probe sends no faster than its partners receive.
+    bytes_per_s: f64,
+    slots: f64,
+}
+
+impl Default for Usual {
+    fn default() -> Self {
+        Self { cpu_percent: 100.0, bytes_per_s: f64::INFINITY, slots: 1.0 }
+    }
+}
+
+impl Usual {
+    /// Takes each panelist's findings, with its slots.
+    pub fn update<'a>(&mut self, panel: impl Iterator<Item = (&'a Findings, u32)> + Clone) {
+        let links = || panel.clone().filter_map(|(findings, _)| findings.link);
+        let cpu = median(panel.clone().filter_map(|(findings, _)| findings.speed_percent.map(f64::from)));
+        self.cpu_percent = cpu.unwrap_or(self.cpu_percent).max(1.0);
+        let both = median(links().map(|it| it.sending as f64)).zip(median(links().map(|it| it.receiving as f64)));
+        self.bytes_per_s = both.map_or(self.bytes_per_s, |(sending, receiving)| sending.min(receiving).max(1.0));
+        self.slots = median(panel.map(|(_, slots)| slots.into())).unwrap_or(self.slots);
+    }
+
+    /// Returns the fault that all share, if the panel gets little CPU time.
+    pub fn shared_fault(&self) -> Option<Sickness> {
+        let message = format!("the workers get {}% of their cores' time", self.cpu_percent);
+        is_starved(self.cpu_percent).then_some(Sickness { symptom: Symptom::Slow, message })
+    }
+
+    /// If the worker is slow, returns why, and its speeds. Those that are not slow count as 1.
+    pub fn judge(&self, findings: &Findings, slots: u32, was_slow: bool) -> Option<(Sickness, Speed)> {
+        let if_under = |threshold: f64, speed: f64| {
+            let threshold = if was_slow { MOST_FOR_CURE.min(threshold * CURE_FACTOR) } else { threshold };
+            if speed < threshold { speed } else { 1.0 }
+        };
+        // A small machine may have a small link. A large one need not have a large link.
+        let (slots, percent) = (f64::from(slots), findings.speed_percent.map_or(self.cpu_percent, f64::from));
+        let due = (self.bytes_per_s * (slots / self.slots).min(1.0)).min(slots * ENOUGH_BYTES_PER_SLOT_S);
+        let link =
+            |own: fn(LinkRates) -> u64| findings.link.map_or(1.0, |link| if_under(SLOW_LINK, own(link) as f64 / due));
+        let slow_cpu = if self.cpu_percent < CROWDED_PERCENT { SLOW_CPU_IF_CROWDED } else { SLOW_CPU };
+        let speed = Speed {
+            cpu: if_under(slow_cpu, percent / self.cpu_percent),
+            sending: link(|it| it.sending),
+            receiving: link(|it| it.receiving),
+        };
+        let sickness = if speed.cpu < 1.0 {
+            let message = format!("it gets {percent}% of its cores' time, where others get {}%", self.cpu_percent);
+            Sickness { symptom: Symptom::Slow, message }
+        } else {
+            let LinkRates { sending, receiving } = findings.link.filter(|_| speed.least() < 1.0)?;
+            let [sending, receiving, others] = [sending as f64, receiving as f64, self.bytes_per_s].map(|it| it / 1e6);
+            let message =
+                format!("it sends {sending:.1} MB/s and receives {receiving:.1}, where others reach {others:.0}");
+            Sickness { symptom: Symptom::Link, message }
+        };
+        Some((sickness, speed))
+    }
+}
+
+/// Whether so little CPU time is a fault even if all workers have it.
+pub fn is_starved(cpu_percent: f64) -> bool {
+    cpu_percent < 100.0 * SLOW_CPU_IF_CROWDED
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each worker has its CPU time in percent, its link in MB/s, and its slots. Returns the symptom of the first.
+    fn symptom(workers: [(u8, u64, u32); 4], was_slow: bool) -> Option<Symptom> {
+        let fleet = workers.map(|(percent, mb, slots)| {
+            let link = Some(LinkRates { sending: mb * 1_000_000, receiving: 1_000_000_000 });
+            (Findings { speed_percent: Some(percent), link, ..Findings::default() }, slots)
+        });
+        let mut usual = Usual::default();
+        usual.update(fleet.iter().map(|(findings, slots)| (findings, *slots)));
+        usual.judge(&fleet[0].0, fleet[0].1, was_slow).map(|(sickness, _)| sickness.symptom)
+    }
+
+    #[test]
+    fn cores_are_judged_against_the_others_and_more_leniently_on_crowded_machines() {
+        let beside = |own, others, was_slow| symptom([own, others, others, others].map(|it| (it, 1000, 4)), was_slow);
+        assert_eq!(beside(30, 100, false), Some(Symptom::Slow));
+        assert_eq!([beside(60, 100, false), beside(60, 100, true)], [None, Some(Symptom::Slow)]);
+        assert_eq!([beside(15, 40, false), beside(5, 6, false)], [None, None]);
+    }
+
+    #[test]
+    fn a_link_is_judged_against_the_others_and_by_the_size_of_its_machine() {
+        let beside =
+            |own: (u64, u32), others| symptom([own, others, others, others].map(|(mb, slots)| (100, mb, slots)), false);
+        assert_eq!(beside((6, 4), (1000, 4)), Some(Symptom::Link));
+        assert_eq!(beside((6, 4), (7, 4)), None, "all links are thin");
+        assert_eq!(beside((60, 2), (1000, 32)), None, "a small machine");
+        assert_eq!(beside((200, 32), (200, 2)), None, "a large machine");
+        assert_eq!(beside((500, 4), (5000, 4)), None, "enough for its cores");
+    }
+}
