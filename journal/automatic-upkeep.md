@@ -43,3 +43,18 @@ Through REST an expiry adds a snapshot, so one that removed a single snapshot wo
 A job's expiry skips the two checks of other tables that only inform its user, which leaves the collector's. That one still loads every table of every server catalog for each expiry, so beside a large one use `--assume-unshared`.
 
 ## Figures
+All are of one run of the dev build, on 32 cores whose load went from 26 to 150. Times follow that load, so trust the counts and bytes.
+
+`python -m bench upkeep --commits 4000 --ledger folder` commits one row four times a second, with an age that keeps 200 snapshots. Each line has the medians of 200 commits. No run without upkeep was made, and none of 20,000 commits.
+
+| commits | a commit, ms | a tile, ms | metadata, MB | files | snapshots | CPU of all nodes for a commit, ms |
+|---|---|---|---|---|---|---|
+| 400 | 118 | 51 | 46.9 | 13 | 214 | 182 |
+| 1,000 | 115 | 54 | 57.9 | 14 | 234 | 220 |
+| 2,400 | 94 | 50 | 57.8 | 13 | 233 | 194 |
+| 2,800, the slowest | 276 | 125 | 41.4 | 9 | 188 | 278 |
+| 4,000 | 178 | 81 | 58.0 | 14 | 233 | 247 |
+
+With default settings, a table of 150 commits and an age of 10 s had 1 file and 14 snapshots 9 s after upkeep was turned on, and 1 snapshot after 39 s. The replaced files had left the disk after 74 s.
+
+A REST catalog of 2,000 empty tables with the option took 2,003 requests in the first 30 s, and then 2 in each 30 s, besides a load of each table whenever its idle time had doubled.

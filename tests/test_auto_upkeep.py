@@ -192,9 +192,10 @@ def test_a_compaction_leaves_alone_what_a_running_statement_may_change(lake):
 def test_a_merge_that_meets_a_committing_job_is_planned_on_its_files(lake):
     lake.direct("CREATE TABLE t (n int)")
     insert_each(lake.direct, range(12))
-    merges = []
+    merges, lanes = [], []
 
     def merge_meanwhile(request):
+        lanes.extend(lake.client.status(job)["lane"] for job, _ in jobs(lake.client, lake.schema))
         merges.append(pool.submit(lambda: lake.direct(MERGE.format(1))))
         # It is past the compaction's right of way, and would have committed if it did not wait.
         time.sleep(4)
@@ -206,7 +207,7 @@ def test_a_merge_that_meets_a_committing_job_is_planned_on_its_files(lake):
         assert wait_until(lambda: merges, "the job")[0].result() == [(1,)]
     assert lake.contents() == {"t": [0, *range(2, 12), 101]}
     [(job, _)] = jobs(lake.client, lake.schema)
-    assert lake.ending(job) == "complete"
+    assert (lake.ending(job), lanes) == ("complete", ["long"])
 
 
 def test_a_stream_of_merges_never_fails_and_does_not_starve_the_jobs(place):
@@ -247,3 +248,12 @@ def test_turning_it_on_gives_no_right_and_a_job_copies_the_rows_that_filters_hid
         wait_until(lambda: files_and_snapshots(root, "w.default.t")[0] == 1, "the compaction")
         assert [it.query("SELECT count(*) FROM w.default.t").rows for it in (ann, bob)] == [[(12,)], [(3,)]]
         assert [len(jobs(it)) for it in (root, ann, bob)] == [1, 0, 0]
+
+
+def test_manifests_that_no_commit_merges_are_merged_by_a_job(place):
+    """The files are too large for their table's target size to be compacted."""
+    names = "ARRAY['commit.manifest-merge.enabled', 'write.target-file-size-bytes']"
+    place.run(f"CREATE TABLE t (n int) WITH ({tended()}, extra_properties = MAP({names}, ARRAY['false', '100']))")
+    insert_each(place.run, range(50))
+    wait_until(lambda: place.run('SELECT count(*) <= 2 FROM "t$manifests"') == [(True,)], "the job", interval=0.5)
+    assert place.run('SELECT count(DISTINCT "$path"), sum(n) FROM t') == [(50, 1225)]

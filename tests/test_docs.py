@@ -16,7 +16,6 @@ DOCUMENTS = [*paths.ROOT.glob("*.md"), *(file for name in FOLDERS for file in (p
 OPEN_WITHOUT_A_TEST = {
     "promises-reclaims-still-add-cpu-time.md",
     "security-siege-slows-other-users.md",
-    "writes-expiry-starts-its-check-anew.md",
 }
 
 

@@ -15,7 +15,6 @@ use holdfast_ledger::Found;
 use holdfast_protocol::{ErrorCode, JOB_ID_PREFIX, QueryError, QueryId, QueryLog};
 use holdfast_retry::Backoff;
 use sha2::{Digest, Sha256};
-use tokio::sync::Semaphore;
 
 pub use self::upkeep::tend_tables;
 use crate::context::NodeContext;
@@ -23,8 +22,6 @@ use crate::service::Submissions;
 
 /// A table gets at most one job of a kind in this time. A job that has failed keeps its id, so its next try is a later period's.
 const PERIOD: Duration = Duration::from_secs(5);
-/// Of one coordinator.
-const JOBS_AT_ONCE: usize = 8;
 /// Between two looks at a job that is running.
 const BACKOFF: Backoff = Backoff::from_millis(50, 2_000);
 
@@ -51,7 +48,6 @@ impl Job {
 pub struct Jobs {
     node: Arc<NodeContext>,
     submissions: Arc<Submissions>,
-    places: Semaphore,
 }
 
 /// What became of a job that has not failed.
@@ -64,7 +60,7 @@ enum Ran {
 
 impl Jobs {
     pub fn new(node: Arc<NodeContext>, submissions: Arc<Submissions>) -> Self {
-        Self { node, submissions, places: Semaphore::new(JOBS_AT_ONCE) }
+        Self { node, submissions }
     }
 
     /// Whether a job of the table has been submitted, and has not ended.

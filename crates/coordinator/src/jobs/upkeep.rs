@@ -24,6 +24,7 @@ const SEARCH_EVERY: Duration = Duration::from_secs(30);
 /// A pause is at least this many times as long as the search or the look before it.
 const REST_PER_LOOK: u32 = 10;
 const LOOKS_AT_ONCE: usize = 2;
+const JOBS_AT_ONCE: usize = 8;
 /// Between two looks at a table that nothing is heard of, or whose jobs keep failing.
 const LONGEST_PAUSE: Duration = Duration::from_hours(1);
 /// The same where jobs fail for an outage or a conflict.
@@ -31,8 +32,20 @@ const LONGEST_PAUSE_AFTER_BAD_LUCK: Duration = Duration::from_secs(80);
 /// A coordinator that is not the first leaves a table to that one, unless it needs another look within this time.
 const WATCH_AFTER_WRITE: Duration = Duration::from_secs(120);
 
+/// Each catalog has its own, so that one which is down or huge holds up no other's tables.
+struct Places {
+    looks: Semaphore,
+    jobs: Semaphore,
+}
+
+impl Default for Places {
+    fn default() -> Self {
+        Self { looks: Semaphore::new(LOOKS_AT_ONCE), jobs: Semaphore::new(JOBS_AT_ONCE) }
+    }
+}
+
 pub async fn tend_tables(jobs: Jobs) {
-    let (jobs, looks) = (Arc::new(jobs), Arc::new(Semaphore::new(LOOKS_AT_ONCE)));
+    let (jobs, mut places) = (Arc::new(jobs), HashMap::<String, Arc<Places>>::new());
     let (mut written, mut alarms) = (jobs.node.commits.tended.subscribe(), HashMap::<TableName, Arc<Notify>>::new());
     let (mut watches, mut searches) = (JoinSet::new(), JoinSet::new());
     searches.spawn(search(jobs.node.clone(), PERIOD));
@@ -58,7 +71,8 @@ pub async fn tend_tables(jobs: Jobs) {
                 Some(_) => {}
                 None => {
                     let alarm = alarms.entry(name.clone()).or_default().clone();
-                    watches.spawn(Watch::new(jobs.clone(), looks.clone(), name).run(alarm));
+                    let places = places.entry(name.catalog.clone()).or_default().clone();
+                    watches.spawn(Watch::new(jobs.clone(), places, name).run(alarm));
                 }
             }
         }
@@ -142,7 +156,7 @@ impl Failures {
 /// What one coordinator knows of one table.
 struct Watch {
     jobs: Arc<Jobs>,
-    looks: Arc<Semaphore>,
+    places: Arc<Places>,
     name: TableName,
     /// Whether it has had the ledger name the table, or not name it, and when. A peer may since have undone that.
     is_in_ledger: Option<(bool, Instant)>,
@@ -155,9 +169,9 @@ struct Watch {
 }
 
 impl Watch {
-    fn new(jobs: Arc<Jobs>, looks: Arc<Semaphore>, name: TableName) -> Self {
+    fn new(jobs: Arc<Jobs>, places: Arc<Places>, name: TableName) -> Self {
         let (is_in_ledger, tidy_snapshot, rest, failed_looks, failed_jobs) = Default::default();
-        Self { jobs, looks, name, is_in_ledger, tidy_snapshot, rest, failed_looks, failed_jobs }
+        Self { jobs, places, name, is_in_ledger, tidy_snapshot, rest, failed_looks, failed_jobs }
     }
 
     /// `alarm` tells of a write. Returns the table's name once it need not be watched here.
@@ -186,7 +200,7 @@ impl Watch {
 
     /// Looks at the table, and runs what is due. Returns the time until the next look, if no write comes first.
     async fn tend(&mut self) -> Result<Option<Duration>, QueryError> {
-        let jobs = self.jobs.clone();
+        let (jobs, places) = (self.jobs.clone(), self.places.clone());
         let Some(catalog) = jobs.node.catalogs.get(&self.name.catalog) else { return Ok(None) };
         let Some(mut found) = self.assess(catalog).await? else {
             // Upkeep may be turned on again just as the ledger forgets the table, so one more look follows that.
@@ -203,7 +217,7 @@ impl Watch {
         let mut retries = Vec::new();
         for procedure in found.due.clone() {
             if self.failed_jobs.get(&procedure).is_none_or(|it| it.wait().is_zero()) {
-                let _place = jobs.places.acquire().await;
+                let _place = places.jobs.acquire().await;
                 // A peer may have run it since the look. Once no job is under way, the table shows that.
                 if !jobs.is_busy(&found.uuid).await?
                     && let Some(latest) = self.assess(catalog).await?.filter(|it| it.due.contains(&procedure))
@@ -219,7 +233,7 @@ impl Watch {
     }
 
     async fn assess(&mut self, catalog: &Catalog) -> Result<Option<Assessment>, QueryError> {
-        let (node, _place) = (&self.jobs.node, self.looks.acquire().await);
+        let (node, _place) = (&self.jobs.node, self.places.looks.acquire().await);
         let (began, queries) = (Instant::now(), LiveQueries::of(node));
         let found =
             node.commits.memory.run_repeatable(|| catalog.assess(&self.name, self.tidy_snapshot, &queries)).await?;
