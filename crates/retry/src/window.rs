@@ -5,7 +5,8 @@
 //!
 //! The limit follows additive increase and multiplicative decrease. It grows by one when calls have had to wait though
 //! the service answers as fast as usual, which means that the service is far away and not busy. It is halved when an
-//! answer is much slower than usual, or does not come.
+//! answer does not come, or when several in a row are much slower than usual. A queue at the service delays every answer,
+//! while jitter lets some through quickly, so a single slow answer says nothing.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -21,6 +22,8 @@ const MOST_PASSED_OVER: usize = 16;
 const NEGLIGIBLE: Duration = Duration::from_millis(10);
 /// When every request under way is this old, another may pass the limit, so that a lost one does not stop all calls.
 const OVERDUE_AFTER: Duration = Duration::from_millis(400);
+/// So many slow answers in a row halve the limit.
+const SLOW_IN_A_ROW: u32 = 6;
 /// The usual latency is the least of the last one or two such periods.
 const LATENCY_PERIOD: Duration = Duration::from_secs(10);
 
@@ -72,6 +75,9 @@ pub struct Window<Call> {
     heartbeats_under_way: usize,
     limit: usize,
     bounds: RangeInclusive<usize>,
+    /// So many waiting calls are sent without regard to the limit. See [`Self::sending_batches_of`].
+    large_batch: usize,
+    slow_in_a_row: u32,
     /// The least latency of the previous period and of this one.
     least_latencies: [Duration; 2],
     period_began: Option<Instant>,
@@ -86,9 +92,19 @@ impl<Call> Window<Call> {
             heartbeats_under_way: 0,
             limit: *bounds.start(),
             bounds,
+            large_batch: usize::MAX,
+            slow_in_a_row: 0,
             least_latencies: [Duration::MAX; 2],
             period_began: None,
         }
+    }
+
+    /// Lets a request pass the limit, up to the upper bound, once so many calls are waiting.
+    ///
+    /// A low limit helps a service that takes batches by making them larger. Beyond some size that gains nothing, and the
+    /// limit would only cap the rate of a service that is slow for other reasons.
+    pub fn sending_batches_of(self, calls: usize) -> Self {
+        Self { large_batch: calls, ..self }
     }
 
     /// Queues a call, or returns it if its queue is full.
@@ -112,7 +128,9 @@ impl<Call> Window<Call> {
             return Some((batch, Permit { is_heartbeat: true, sent_at: now, waited }));
         }
         let are_overdue = self.under_way.iter().all(|sent_at| now - *sent_at >= OVERDUE_AFTER);
-        if self.under_way.len() < if are_overdue { *self.bounds.end() } else { self.limit } {
+        if self.under_way.len()
+            < if are_overdue || self.waiting() >= self.large_batch { *self.bounds.end() } else { self.limit }
+        {
             self.fill(&mut batch, Priority::Accepted);
             self.fill(&mut batch, Priority::New);
         }
@@ -143,9 +161,11 @@ impl<Call> Window<Call> {
             self.under_way.swap_remove(position);
         }
         let latency = now - permit.sent_at;
-        if !was_answered || latency > 2 * self.usual_latency(latency, now) + NEGLIGIBLE {
-            self.limit = (self.limit / 2).max(*self.bounds.start());
-        } else if permit.waited > NEGLIGIBLE {
+        let is_slow = !was_answered || latency > 2 * self.usual_latency(latency, now) + NEGLIGIBLE;
+        self.slow_in_a_row = if is_slow { self.slow_in_a_row + 1 } else { 0 };
+        if !was_answered || self.slow_in_a_row == SLOW_IN_A_ROW {
+            (self.limit, self.slow_in_a_row) = ((self.limit / 2).max(*self.bounds.start()), 0);
+        } else if !is_slow && permit.waited > NEGLIGIBLE {
             self.limit = (self.limit + 1).min(*self.bounds.end());
         }
     }
@@ -221,9 +241,12 @@ mod tests {
     }
 
     /// The mean number of requests under way in five seconds of endless demand. `latency_ms` is given that number.
-    fn mean_under_way(latency_ms: impl Fn(u32) -> u32) -> usize {
-        let (mut window, start) = (Window::new(1..=64), Instant::now());
-        let (mut under_way, mut sum) = (Vec::new(), 0);
+    fn mean_under_way(latency_ms: impl FnMut(u32) -> u32) -> usize {
+        mean_under_way_in(Window::new(1..=64), latency_ms)
+    }
+
+    fn mean_under_way_in(mut window: Window<()>, mut latency_ms: impl FnMut(u32) -> u32) -> usize {
+        let (start, mut under_way, mut sum) = (Instant::now(), Vec::new(), 0);
         for ms in 0..5000 {
             let now = start + ms * MILLISECOND;
             (0..10).for_each(|_| window.push((), Priority::New, now).unwrap());
@@ -240,5 +263,21 @@ mod tests {
     fn the_limit_grows_for_a_distant_service_and_not_for_a_busy_one() {
         assert!((55..=64).contains(&mean_under_way(|_| 50)));
         assert!((1..=3).contains(&mean_under_way(|under_way| 50 * under_way)));
+    }
+
+    #[test]
+    fn jitter_does_not_shrink_the_limit() {
+        let mut latencies_ms = [10, 90, 40, 15, 200, 60, 25, 120].into_iter().cycle();
+        assert!(mean_under_way_in(Window::new(1..=8), |_| latencies_ms.next().unwrap()) >= 6);
+    }
+
+    #[test]
+    fn large_batches_keep_flowing_to_a_service_that_has_become_slow() {
+        let under_way = |window| {
+            let mut latencies_ms = std::iter::once(2).chain(std::iter::repeat(100));
+            mean_under_way_in(window, |_| latencies_ms.next().unwrap())
+        };
+        assert_eq!(under_way(Window::new(1..=8)), 1);
+        assert!(under_way(Window::new(1..=8).sending_batches_of(10)) >= 7);
     }
 }

@@ -17,6 +17,9 @@ use crate::kv::MAX_WRITES;
 /// etcd is behind once more calls are queued than one request takes, and the oldest has waited this long.
 const BEHIND_AFTER: Duration = Duration::from_millis(500);
 
+/// With so many calls, the cost of the transaction itself hardly counts any more.
+const LARGE_BATCH: usize = 16;
+
 /// A transaction costs etcd far more than a key does. So a busy node leaves this much time after a request that several
 /// calls have shared, and the next gathers more. A lone client's calls share none, and never wait.
 const SPACING: Duration = Duration::from_millis(10);
@@ -49,7 +52,8 @@ impl Queue {
         Self {
             members,
             guard,
-            windows: [1..=8, 1..=8, 4..=8].map(|bounds| Mutex::new(Window::new(bounds))),
+            windows: [1..=8, 1..=8, 4..=8]
+                .map(|bounds| Mutex::new(Window::new(bounds).sending_batches_of(LARGE_BATCH))),
             spaced_until: Default::default(),
             unspaced: Budget::new(UNSPACED_AT_ONCE, UNSPACED_PER_SECOND),
         }
