@@ -1,5 +1,7 @@
 """The rate of tiles that a cluster bears, what each costs, and how much of that rate is left under overload."""
 
+import threading
+
 from ..figures import percentile
 from ..options import Commands, Options, add_command
 from .clients import REFUSED, Tile
@@ -11,6 +13,7 @@ def add_commands(commands: Commands) -> None:
     parser.add_argument("--rate", type=float, default=1200, help="tiles a second")
     parser.add_argument("--clients", type=int, help="in place of --rate: so many clients that wait for their answers")
     parser.add_argument("--duration", type=float, default=10, help="seconds of load")
+    parser.add_argument("--lose-owner", action="store_true", help="a spot coordinator vanishes halfway through")
     add_rig_options(parser, protocols="trino", patience=35, coordinators=4, workers=4)
 
     parser = add_command(commands, "tiles-overload", run_overload)
@@ -27,6 +30,8 @@ def run_rate(options: Options) -> bool:
     """12,000 small tiles in 10 s from one account, on a table that gets a commit every 3 s."""
     with open_rig(options) as rig:
         before = rig.totals()
+        if options.lose_owner:
+            threading.Timer(options.duration / 2, rig.cluster.coordinators[-1].vanish).start()
         if options.clients:
             tiles = rig.traffic.closed_loop(options.clients, options.duration, options.protocols)
         else:

@@ -17,6 +17,7 @@ from harness.services.etcd import Etcd, Member
 from harness.services.s3 import S3
 from harness.services.store_proxy import StoreProxy
 from harness.system.process import cpu_seconds, memory_bytes
+from harness.system.relay import Relay
 from harness.tables.iceberg import rest_catalog
 
 from ..control import etcd_requests, etcd_revision
@@ -37,6 +38,12 @@ def add_rig_options(parser: argparse.ArgumentParser, *, protocols: str, patience
     add("--client-processes", type=int, default=4, help="each sends about 1,500 tiles a second at most")
     add("--store-ms", type=float, default=25, help="the store's median latency; its p99 is eight times that")
     add("--catalog-ms", type=float, default=50, help="the catalog's median latency; its p99 is four times that")
+    add(
+        "--etcd-ms",
+        type=float,
+        default=0,
+        help="delays the replies of etcd by so much on average, three quarters at random",
+    )
     add("--appends", type=int, default=0, help="the appends that the table has had before the load")
     add("--etcd-cores", type=int, default=0, help="etcd gets only so many cores, which nothing else uses")
 
@@ -62,7 +69,8 @@ class Rig:
     def totals(self) -> dict[str, float]:
         """What has been spent so far. Every member of etcd must be running."""
         return {
-            "coordinator ms": 1000 * sum(node.cpu_seconds() for node in self.cluster.coordinators),
+            "coordinator ms": 1000
+            * sum(node.cpu_seconds() for node in self.cluster.nodes if node.role == "coordinator"),
             "etcd ms": 1000 * sum(cpu_seconds(_pid(member)) for member in self.etcd.members),
             "worker ms": 1000 * sum(node.cpu_seconds() for node in self.cluster.workers),
             "etcd calls": etcd_requests(self.etcd),
@@ -125,7 +133,7 @@ def start_rig(options: Options, new_table: Callable[[Catalog], GrowingTable], en
         cluster = Cluster(
             options.out,
             s3.new_url(),
-            ledger=etcd.url,
+            ledger=_delayed(etcd, options.etcd_ms, stack) if options.etcd_ms else etcd.url,
             store=s3.new_url(),
             env=store.env | login | env,
             coordinator={"catalog": f"lake={url.replace(s3.catalog_url, catalog.endpoint)}", **dict(options.set)},
@@ -141,6 +149,14 @@ def start_rig(options: Options, new_table: Callable[[Catalog], GrowingTable], en
         rig.throttle_store(0)
         rig.use_doors(doors or cluster.coordinators)
         yield rig
+
+
+def _delayed(etcd: Etcd, mean_ms: float, stack: contextlib.ExitStack) -> str:
+    """The URL of a ledger whose replies are late, and unevenly so."""
+    relays = [stack.enter_context(Relay(member.endpoint)) for member in etcd.members]
+    for relay in relays:
+        relay.delay, relay.jitter = mean_ms / 4000, 3 * mean_ms / 4000
+    return "etcd://" + ",".join(relay.endpoint for relay in relays)
 
 
 def _set_apart(etcd: Etcd, count: int) -> None:

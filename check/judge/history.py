@@ -67,10 +67,10 @@ class Story:
         return 400 in codes and any(code in (NO_ANSWER, 503) for code in codes[: codes.index(400)])
 
     def _refused(self, start: dict) -> bool:
-        """Trino's protocol gives an id even to SQL that cannot be planned, and to a write that has not started yet."""
+        """Trino's protocol gives an id even to SQL that cannot be planned, and to a statement that has not started yet."""
         if "columns" in start:
             return False
-        if self.template.verb or self.template.errors:
+        if self.template.verb or self.template.errors or "/start" in start.get("nextUri", ""):
             return True
         first = [request["body"] for request in self.answered("trino next") if request["step"] == 1]
         errors = {body.get("error", {}).get("errorName") for body in first}

@@ -2,6 +2,7 @@
 
 import contextlib
 import queue
+import random
 import socket
 import threading
 import time
@@ -20,6 +21,8 @@ class Relay:
         self._flowing = threading.Event()
         self.endpoint = f"{address[0]}:{self._listener.getsockname()[1]}"
         self.delay = 0.0
+        # The mean of a further, exponentially distributed delay. Replies still keep their order.
+        self.jitter = 0.0
         # Each runs once, before the first request that has those bytes goes on.
         self.before: dict[bytes, Callable[[], object]] = {}
         # If this is set, it collects all that is sent to the target.
@@ -68,7 +71,8 @@ class Relay:
                     self.before.pop(mark)()
                 if self.sent is not None and not is_reply:
                     self.sent.extend(data)
-                under_way.put((time.monotonic() + self.delay * is_reply, data))
+                delay = self.delay + self.jitter * random.expovariate(1)
+                under_way.put((time.monotonic() + delay * is_reply, data))
         finally:
             under_way.put(None)
 

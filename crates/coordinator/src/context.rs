@@ -23,11 +23,13 @@ use crate::logs::Logs;
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::query_locks::QueryLocks;
+use crate::readiness::Readiness;
 
 pub struct NodeContext {
     pub id: NodeId,
     pub settings: Arc<Settings>,
     pub lifecycle: Lifecycle,
+    pub readiness: Readiness,
     pub access: AccessControl,
     pub audit: Arc<AuditLog>,
     pub metrics: Arc<Metrics>,

@@ -80,7 +80,10 @@ impl HeartbeatWriter {
         self.heartbeat.short_of_memory = self.high_water.is_passed();
         self.heartbeat.ledger_time_us = self.node.ledger.clock().earliest_us();
         match self.node.ledger.write_heartbeat(&self.heartbeat).await {
-            Ok(_) => self.node.being_planned.silences.note_heartbeat(),
+            Ok(_) => {
+                self.node.being_planned.silences.note_heartbeat();
+                self.node.readiness.note_answer_of_ledger();
+            }
             Err(error) => tracing::warn!(%error, "could not write a heartbeat"),
         }
     }

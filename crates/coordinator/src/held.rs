@@ -1,7 +1,7 @@
 //! Statements that are held in the store, for clients that cannot choose a query's id, as Trino's cannot.
 //!
-//! A statement that writes waits in the store until its client asks for the first link. So does a read whose
-//! planning would outlast the client's patience.
+//! A statement that writes waits in the store until its client asks for the first link. So does a read that
+//! an outage, or its own planning, keeps from being accepted within the client's patience.
 //!
 //! Clients repeat a `POST` whose answer is lost, and each gets a new id. Only one of those ids reaches the client, and
 //! starting under an id can be repeated. Trino does the same, in its coordinator's memory.
@@ -15,6 +15,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use holdfast_ledger::{Clock, Found, Ledger};
 use holdfast_net::clock::wall_us;
@@ -110,21 +111,27 @@ impl Withdrawal {
 /// Says that a statement may yet be accepted.
 pub struct Mark(Path);
 
-pub struct HeldWrites(Arc<dyn ObjectStore>, Ledger);
+pub struct HeldStatements(Arc<dyn ObjectStore>, Ledger);
 
-impl HeldWrites {
+impl HeldStatements {
     pub fn of(node: &NodeContext) -> Self {
         Self(node.store.clone(), node.ledger.clone())
     }
 
-    pub async fn keep(&self, id: &QueryId, kept: &Kept) -> Result<()> {
-        self.0.put(&keys::statement(id).into(), kept.encode().into()).await.map(drop).map_err(unavailable)
+    /// `json` is from [`Kept::encode`].
+    pub async fn keep(&self, id: &QueryId, json: Bytes) -> Result<()> {
+        self.0.put(&keys::statement(id).into(), json.into()).await.map(drop).map_err(unavailable)
     }
 
     pub async fn withdraw(&self, id: &QueryId, statement: Held, error: QueryError) -> Result<()> {
         self.put_withdrawal(id, &Withdrawal { error: error.clone(), ledger_time_us: statement.ledger_time_us }).await?;
         // For coordinators of earlier releases, which read nothing else.
-        self.keep(id, &Kept::Withdrawn { statement, error }).await
+        self.keep(id, Kept::Withdrawn { statement, error }.encode().into()).await
+    }
+
+    /// Withdraws a statement that the store does not have yet, but may get late.
+    pub async fn withdraw_unstored(&self, id: &QueryId, error: QueryError, clock: &Clock) -> Result<()> {
+        self.put_withdrawal(id, &Withdrawal { error, ledger_time_us: Some(clock.now_us()) }).await
     }
 
     /// Before the collector removes a statement that is not in the ledger, since a late `PUT` may bring it back.
@@ -220,7 +227,7 @@ pub fn clock(node: &NodeContext) -> Result<&Clock> {
 /// Whether the collector may remove this old object of a statement. One that never became a query gets its line in the
 /// audit log first. If it has a line already, that is the one that is read.
 pub async fn release(node: &NodeContext, id: &QueryId, key: &Path) -> Result<bool> {
-    let held = HeldWrites::of(node);
+    let held = HeldStatements::of(node);
     if key.as_ref() == keys::withdrawal_of_statement(id) {
         return match held.needs_withdrawal(id, clock(node)?).await {
             Err(error) if will_pass(&error) => Err(error),
@@ -238,6 +245,11 @@ pub async fn release(node: &NodeContext, id: &QueryId, key: &Path) -> Result<boo
         Ok(None) | Err(_) => return Ok(true),
     };
     node.audit.abandoned(statement.for_audit(id), &error).await.map(|()| true).map_err(unavailable)
+}
+
+pub fn not_stored() -> QueryError {
+    let message = "the statement never started: the store was down until its coordinator was lost or gave up";
+    QueryError::new(ErrorCode::StoreUnavailable, message)
 }
 
 pub fn not_started() -> QueryError {

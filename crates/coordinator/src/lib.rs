@@ -9,6 +9,7 @@
 //! - `driver` feeds the scheduler and carries out its actions.
 //! - `heartbeat` shows that this node lives, and `failure_detector` watches the other coordinators, and finds orphans.
 //!   `recovery` takes those over or ends them.
+//! - `readiness` says whether a peer could serve clients better.
 //! - `ledger_watch` sees to it that the ledger is the store's own, and has not gone back in time.
 //! - `trends` keeps a day's figures of the fleet, for the console's first page.
 //! - `access` says who may read and write what, and `audit` records who did. `history` makes a table of that record.
@@ -22,6 +23,7 @@ mod collector;
 mod commit_memory;
 mod confirmed;
 mod console;
+mod contacts;
 mod context;
 mod driver;
 mod failure_detector;
@@ -47,6 +49,7 @@ mod partials;
 mod planning;
 mod positions;
 mod query_locks;
+mod readiness;
 mod recovery;
 mod reuse;
 mod schema_room;

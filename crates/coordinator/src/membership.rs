@@ -21,6 +21,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
+use crate::contacts::{Contacts, PROBE_EVERY};
+
 /// The last part of the path `/internal/<engine version>/...`. A node of another version answers 404, but for the calls that
 /// readers and refusals need during an upgrade: `WAIT`, `READ` and `MAY_ACCEPT`, whose encodings must never change.
 pub mod calls {
@@ -42,6 +44,9 @@ pub mod calls {
     pub const AWAIT_SUBMISSIONS: &str = "await-submissions";
     pub const AWAIT_SUBMISSIONS_BEFORE: &str = "await-submissions-before";
     pub const GAVE_UP_ON: &str = "gave-up-on";
+    pub const SILENCES: &str = "silences";
+    pub const STORE_STATEMENT: &str = "store-statement";
+    pub const IS_STORING: &str = "is-storing";
     pub const RESULT: &str = "result";
     pub const KEEP_RESULTS: &str = "keep-results";
 }
@@ -52,7 +57,6 @@ const WAIT_FOR_BUSY_PEER: Duration = Duration::from_secs(2);
 /// For a second opinion.
 const MOST_PEERS_ASKED: usize = 4;
 const AVOID_SILENT_FOR: Duration = Duration::from_secs(5);
-const PROBE_EVERY: Duration = Duration::from_millis(150);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub fn path(call: &str) -> String {
@@ -89,6 +93,7 @@ pub struct Membership {
     pub silent: SilentPeers<NodeId>,
     /// The queries that this node is waiting for each to take.
     pub forwards: Unanswered<NodeId>,
+    pub contacts: Contacts,
 }
 
 impl Membership {
@@ -96,6 +101,7 @@ impl Membership {
         Self {
             silent: SilentPeers::new(AVOID_SILENT_FOR),
             forwards: Unanswered::default(),
+            contacts: Contacts::default(),
             members: watch::Sender::new(vec![me.clone()]),
             me,
             client,
@@ -114,6 +120,7 @@ impl Membership {
             members.push(self.me.clone());
         }
         members.sort_by_key(|member| member.id);
+        self.contacts.retain(|peer| members.iter().any(|member| member.id == peer));
         if *self.members.borrow() != members {
             self.members.send_replace(members);
         }
@@ -150,7 +157,9 @@ impl Membership {
         let url = answering(&self.members.borrow(), node)?;
         let mut members = self.members.subscribe();
         tokio::select! {
-            reply = post(&self.client, format!("{url}{path}"), node, request) => reply,
+            reply = post(&self.client, format!("{url}{path}"), node, request) => {
+                reply.inspect(|_| self.contacts.of(node).note_answer())
+            }
             _ = members.wait_for(|members| answering(members, node).is_none()) => None,
         }
     }
@@ -202,15 +211,20 @@ impl Membership {
         }
     }
 
-    /// Returns once the node has failed to answer even the simplest request. One that is only busy answers those.
-    pub async fn falls_silent(&self, node: NodeId) {
-        let Some(url) = answering(&self.members.borrow(), node) else { return };
-        loop {
-            tokio::time::sleep(PROBE_EVERY).await;
-            if self.client.get(format!("{url}/v1/health")).timeout(BRIEFLY).send().await.is_err() {
-                return;
-            }
+    /// Waits for `work`, unless the node fails to answer even the simplest request. One that is only busy answers those.
+    pub async fn unless_silent<T>(&self, node: NodeId, work: impl Future<Output = T>) -> Option<T> {
+        let (url, contact) = (answering(&self.members.borrow(), node)?, self.contacts.of(node));
+        let probe = || async { self.client.get(format!("{url}/v1/health")).timeout(BRIEFLY).send().await.is_ok() };
+        tokio::select! {
+            biased;
+            done = work => Some(done),
+            () = contact.falls_silent(probe) => None,
         }
+    }
+
+    /// A request to one of a peer's public routes.
+    pub fn request(&self, peer: &Member, method: reqwest::Method, path: &str) -> reqwest::RequestBuilder {
+        self.client.request(method, format!("{}{path}", peer.url)).header(ADDRESSEE, peer.id.to_string())
     }
 
     /// Tells every active peer, and waits briefly for them to have heard.
@@ -223,12 +237,8 @@ impl Membership {
     pub async fn any_peer(&self, call: &str, request: &impl Serialize) -> bool {
         let mut peers = self.active_peers();
         peers.shuffle(&mut rand::rng());
-        let ask = async |peer: NodeId| {
-            tokio::select! {
-                answer = self.call(peer, call, request) => answer == Some(true),
-                () = self.falls_silent(peer) => false,
-            }
-        };
+        let ask =
+            async |peer: NodeId| self.unless_silent(peer, self.call(peer, call, request)).await == Some(Some(true));
         let answers: FuturesUnordered<_> = peers.iter().take(MOST_PEERS_ASKED).map(|peer| ask(peer.id)).collect();
         tokio::time::timeout(WAIT_FOR_BUSY_PEER, answers.any(ready)).await.unwrap_or(false)
     }

@@ -109,6 +109,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     service.recovery.ask_peers_about_inherited();
     parts.spawn(heartbeats.run());
     parts.spawn(detector.run());
+    parts.spawn(crate::readiness::run(node.clone()));
     parts.spawn(Collector::new(node.clone()).run());
     parts.spawn(tend_tables(Jobs::new(node.clone(), service.submissions.clone())));
     parts.spawn(ledger_watch::follow_archive(node.ledger.clone()));
@@ -177,12 +178,13 @@ fn connect(
     let node = NodeContext {
         id,
         lifecycle: Default::default(),
+        readiness: Default::default(),
         access: AccessControl::watch(&settings, listener.directory())?,
         audit: Arc::new(AuditLog::new(store.clone())),
         metrics: Arc::new(Metrics::default()),
         logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes())),
         commits: Commits::new(catalogs.clone(), store.clone(), settings.planning_memory() as usize),
-        membership: Arc::new(Membership::new(me, listener.client())),
+        membership: Arc::new(Membership::new(me, holdfast_net::coordinator_client(&settings.node)?)),
         partials: Arc::new(holdfast_partials::Client::new(listener.client())),
         being_planned: BeingPlanned::new(settings.planning_memory() as usize),
         live_memory: LiveMemory::new(settings.live_query_memory() as usize),

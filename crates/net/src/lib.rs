@@ -27,7 +27,7 @@ pub use answers::Paid;
 pub use api_error::{ApiError, ErrorBody};
 pub use auth::{Admin, Directory, Login, LoginId, Peer, Sender, User, matches_pattern};
 pub use body::{JsonBody, MAX_BODY_BYTES, TextBody};
-pub use client::{KEEP_IDLE_FOR, node_client, user_client};
+pub use client::{KEEP_IDLE_FOR, coordinator_client, node_client, user_client};
 pub use connections::MAX_HEAD_BYTES;
 pub use link::{CREDENTIALS_PATH, Greeting, LINK_PATH, Link, LinkError, LinkReceiver, LinkRequest, LinkSender};
 pub use listener::{Listener, announce};

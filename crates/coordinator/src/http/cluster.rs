@@ -40,6 +40,13 @@ pub async fn health(State(service): Service) -> Result<Json<Value>, ApiError> {
     Ok(Json(json!({ "id": service.node.id })))
 }
 
+/// For a load balancer. Unlike [`health`], a failure is no reason to restart the node.
+pub async fn ready(State(service): Service) -> Result<Json<Value>, ApiError> {
+    let unready = |error| ApiError::from(error).with_status(StatusCode::SERVICE_UNAVAILABLE);
+    crate::readiness::check(&service.node).map_err(unready)?;
+    Ok(Json(json!({ "id": service.node.id })))
+}
+
 /// Tells a client whose token it has.
 pub async fn user(user: User) -> Json<Value> {
     Json(json!({ "name": user.name }))

@@ -45,6 +45,7 @@ pub fn router() -> Router<Service> {
             &path(calls::INHERITED),
             call(async |service: Service, peer| service.recovery.inherited_for_peer(peer).await),
         )
+        .route(&path(calls::SILENCES), call(async |service: Service, (): ()| crate::readiness::report(&service.node)))
         .route(&path(calls::DETECT), call(async |service: Service, (): ()| service.recovery.alert()))
         .route(
             &route_of_every_version(calls::READ),
@@ -61,6 +62,16 @@ fn about_submissions() -> Router<Service> {
         .route(
             &path(calls::SUBMIT),
             call(async |service: Service, (request, peer)| service.submissions.submit_for_peer(request, peer).await),
+        )
+        .route(
+            &path(calls::STORE_STATEMENT),
+            call(async |service: Service, (id, json, was_submitted): (QueryId, Bytes, bool)| {
+                service.submissions.store_statement(&id, json, was_submitted).await.is_ok()
+            }),
+        )
+        .route(
+            &path(calls::IS_STORING),
+            call(async |service: Service, id: QueryId| service.submissions.is_storing(&id)),
         )
         .route(
             &path(calls::WITHDRAW),

@@ -7,6 +7,7 @@ mod internal;
 mod login;
 mod pages;
 mod queries;
+mod relay;
 
 use std::sync::Arc;
 
@@ -37,6 +38,7 @@ pub fn router(service: Arc<QueryService>) -> Router {
         .route("/v1/audit/{day}", get(audit::day))
         .route("/v1/user", get(cluster::user))
         .route("/v1/health", get(cluster::health))
+        .route("/v1/ready", get(cluster::ready))
         .route("/v1/cluster", get(cluster::nodes))
         .route("/v1/cluster/trends", get(cluster::trends))
         .route("/v1/coordinators", get(cluster::coordinators))
@@ -48,6 +50,7 @@ pub fn router(service: Arc<QueryService>) -> Router {
         .route(LINK_PATH, get(cluster::link))
         .merge(internal::router())
         .merge(crate::trino::router(service.clone()))
+        .route_layer(from_fn_with_state(service.clone(), relay::to_better_peer))
         .route_layer(from_fn_with_state(service.clone(), login::challenge))
         .merge(login::router())
         .merge(crate::console::router())

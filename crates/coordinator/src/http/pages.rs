@@ -11,6 +11,7 @@ use holdfast_net::{ApiError, JsonBody, Paid, User};
 use holdfast_protocol::{ErrorCode, QueryError};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use super::{Id, Service};
 use crate::json::{Spelling, bounded, in_background_unless, is_small_as_json, write_rows};
@@ -18,6 +19,8 @@ use crate::service::{NumberedPage, PageReply};
 
 const ARROW: &str = "application/vnd.apache.arrow.stream";
 const WAIT: Duration = Duration::from_secs(5);
+/// So much of that is spent at the query's owner, which may have been deposed, before the ledger is read.
+const WAIT_AT_OWNER: Duration = Duration::from_secs(2);
 
 pub async fn page(
     State(service): Service,
@@ -26,7 +29,11 @@ pub async fn page(
     Path((_, number)): Path<(String, u64)>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let (page, charge) = match service.results.page(&user, &query, number, WAIT).await? {
+    let deadline = Instant::now() + WAIT;
+    if number == 0 {
+        service.own_ids.learn_from_owner(&query, WAIT_AT_OWNER).await;
+    }
+    let (page, charge) = match service.results.page(&user, &query, number, deadline - Instant::now()).await? {
         PageReply::Ready(page, charge) => (page, charge),
         PageReply::NotYet => return Ok((StatusCode::ACCEPTED, Json(json!({ "ready": false }))).into_response()),
         PageReply::Never(error) => return Err(ApiError::from(error).with_status(StatusCode::CONFLICT)),

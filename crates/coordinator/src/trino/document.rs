@@ -14,6 +14,7 @@ use super::outcome::Outcome;
 use super::session::Session;
 use super::stats::Stats;
 use super::types;
+use super::wait::Wait;
 use crate::json::{Spelling, type_of, write_rows};
 
 const DATA_KEY: &[u8] = b",\"data\":";
@@ -62,7 +63,11 @@ impl Document {
         self.followed_by(&page.to_string())
     }
 
-    pub fn followed_by_start(self) -> Self {
+    pub fn followed_by_start(mut self, wait: Wait) -> Self {
+        for parameter in wait.parameters() {
+            self.query_string.push(if self.query_string.is_empty() { '?' } else { '&' });
+            self.query_string.push_str(&parameter);
+        }
         self.progress(QueryState::Queued, &QueryStats::default(), 0, 0).followed_by("start")
     }
 

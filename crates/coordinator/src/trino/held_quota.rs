@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::context::NodeContext;
-use crate::held::{HeldWrites, Kept};
+use crate::held::{HeldStatements, Kept};
 
 /// Each coordinator holds up to this part of a user's share of the ledger.
 const PARTS: u64 = 16;
@@ -50,12 +50,13 @@ impl HeldQuota {
             if other == *id
                 || since.elapsed() > CHARGED_FOR
                 || !matches!(node.logs.read(&other).await?, Found::Nothing)
-                || matches!(HeldWrites::of(node).read(&other).await?, Some(Kept::Withdrawn { .. }))
+                || matches!(HeldStatements::of(node).read(&other).await?, Some(Kept::Withdrawn { .. }))
             {
                 self.release(user, &other);
             }
         }
-        let message = "your writes that never started fill your share of the store (--user-ledger-bytes) for an hour";
+        let message =
+            "your statements that never started fill your share of the store (--user-ledger-bytes) for an hour";
         Err(QueryError::new(ErrorCode::Overloaded, message))
     }
 

@@ -6,7 +6,7 @@ use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryState};
 
 use super::Trino;
-use super::statement::{Fate, find_held, withdraw};
+use super::held_statement::{Fate, find_held, withdraw};
 use crate::held::not_started;
 
 /// Succeeds only if the query is cancelled, so that nobody takes a write that has taken effect for stopped.

@@ -7,6 +7,7 @@
 mod ahead;
 mod document;
 mod held_quota;
+mod held_statement;
 mod kill_query;
 mod outcome;
 mod prepared;
@@ -16,12 +17,13 @@ mod statement;
 mod stats;
 mod transaction;
 mod types;
+mod wait;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post};
@@ -39,18 +41,20 @@ use tokio::time::{Instant, sleep, timeout};
 use self::ahead::EncodedAhead;
 use self::document::Document;
 use self::held_quota::HeldQuota;
+use self::held_statement::{Fate, find_held, withdraw};
 use self::outcome::Outcome;
 use self::retry_queue::RetryQueues;
 use self::session::Session;
-use self::statement::{Fate, Started, withdraw};
-use crate::held::{HeldWrites, not_started, sent_on_another_timeline};
+use self::statement::Started;
+use self::wait::Wait;
+use crate::held::{HeldStatements, not_started, not_stored, sent_on_another_timeline};
 use crate::json::{answer_in_background, bounded, in_background_unless, is_small_as_json};
 use crate::service::{NumberedPage, PageReply, QueryService, Status, will_pass};
 
 /// The state of this front end, which no other part sees.
 struct Trino {
     service: Arc<QueryService>,
-    held_writes: HeldWrites,
+    held: HeldStatements,
     held_quota: HeldQuota,
     encoded_ahead: EncodedAhead,
     retry_queues: RetryQueues,
@@ -61,6 +65,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
 /// One try, such as the planning of a table with very many files, may last longer. The client then gets a link to wait at.
 const ANSWER_WITHIN: Duration = Duration::from_secs(26);
 const BACKOFF: Backoff = Backoff::steady(330);
+/// Paces the clients of held statements, which may be thousands, while the store is down.
+const HELD_BACKOFF: Backoff = Backoff::steady(1000);
 /// How long a request waits for its page, and so how often a client hears of progress.
 const WAIT: Duration = Duration::from_secs(1);
 /// A page that is encoded ahead is wasted if the client asks another coordinator for it. So that is only tried for one
@@ -69,7 +75,7 @@ const TRY_AHEAD_EVERY: u64 = 16;
 
 pub fn router<S>(service: Arc<QueryService>) -> Router<S> {
     let (held_quota, encoded_ahead, retry_queues) = Default::default();
-    let trino = Trino { held_writes: HeldWrites::of(&service.node), service, held_quota, encoded_ahead, retry_queues };
+    let trino = Trino { held: HeldStatements::of(&service.node), service, held_quota, encoded_ahead, retry_queues };
     Router::new()
         .route("/v1/info", get(info))
         .route("/v1/statement", post(start).head(heartbeat))
@@ -114,7 +120,7 @@ async fn start(State(trino): State<Arc<Trino>>, mut session: Session, body: Resu
         Ok(Started::Query(status)) => {
             with_status(Document::new(&session, &status.id), &status).continued_at(0).into_response()
         }
-        Ok(Started::Held) => document.followed_by_start().into_response(),
+        Ok(Started::Held(wait)) => document.followed_by_start(wait).into_response(),
         Ok(Started::TurnedAway(error)) => ApiError::from(error).into_response(),
         Ok(Started::Use { catalog, schema }) => {
             let outcome = Outcome::Used { catalog: catalog.clone(), schema: schema.clone() };
@@ -132,26 +138,34 @@ async fn start_held(
     State(trino): State<Arc<Trino>>,
     session: Session,
     Path(id): Path<QueryId>,
+    Query(wait): Query<Wait>,
 ) -> Result<Document, ApiError> {
-    let document = Document::new(&session, &id);
-    let fate = statement::start_held(&trino, &session.sender, &id).await;
+    let (document, deadline) = (Document::new(&session, &id), wait.deadline(longest_wait(&trino)));
+    let fate = held_statement::start(&trino, &session.sender, &id, wait.holder, deadline).await;
     Ok(match fate.and_then(|fate| if_sent_on(session.timeline, fate, &trino)) {
         Ok(Fate::Accepted(status)) => with_status(document, &status).continued_at(0),
         Ok(Fate::NeverStarts(error)) => document.failed(&error),
         // Neither says what became of the write.
         Err(error) if !will_pass(&error) => return Err(error.into()),
+        Err(error) if wait.reads && Instant::now() >= deadline => document.failed(&error),
         Ok(Fate::Unsettled) | Err(_) => {
-            sleep(BACKOFF.pauses().draw()).await;
-            document.followed_by_start()
+            sleep(HELD_BACKOFF.pauses().draw()).await;
+            document.followed_by_start(wait.until(deadline))
         }
     })
+}
+
+/// How long a statement waits for an outage to end. The bound only keeps a deadline from overflowing.
+fn longest_wait(trino: &Trino) -> Duration {
+    Duration::from_secs(trino.service.node.settings.stall_seconds.min(u32::MAX.into()))
 }
 
 /// That a backup lacks a statement does not show that it never started.
 fn if_sent_on(timeline: Timeline, fate: Fate, trino: &Arc<Trino>) -> Result<Fate, QueryError> {
     Ok(match fate {
         Fate::NeverStarts(error)
-            if error.code == ErrorCode::Cancelled && timeline != trino.service.node.ledger.timeline()? =>
+            if (error.code == ErrorCode::Cancelled || error == not_stored())
+                && timeline != trino.service.node.ledger.timeline()? =>
         {
             Fate::NeverStarts(sent_on_another_timeline())
         }
@@ -176,7 +190,7 @@ fn used(catalog: String, schema: String, document: Document) -> Response {
 /// The document after the last page.
 async fn end(State(trino): State<Arc<Trino>>, session: Session, Path(id): Path<QueryId>) -> Result<Response, ApiError> {
     let (user, document) = (session.sender.permitted()?, || Document::new(&session, &id));
-    trino.service.own_ids.learn_from_owner(&id).await;
+    trino.service.own_ids.learn_from_owner(&id, Duration::ZERO).await;
     match timeout(GIVE_UP_AFTER, trino.service.results.hold_log(user, &id)).await {
         Ok(Ok(log)) => {
             // JDBC takes the count from the last document.
@@ -242,7 +256,7 @@ async fn next(
             return Ok(PageReply::Never(QueryError::new(ErrorCode::OutputLost, message)));
         }
         if number == 0 {
-            trino.service.own_ids.learn_from_owner(&id).await;
+            trino.service.own_ids.learn_from_owner(&id, WAIT).await;
         }
         match trino.service.results.owner_has_no_news(user, &id, number).await {
             true => Ok(PageReply::NotYet),
@@ -345,9 +359,7 @@ async fn cancel(
     Path(Named { id }): Path<Named>,
 ) -> Result<StatusCode, ApiError> {
     match trino.service.queries.cancel(&user, &id).await {
-        Err(error)
-            if error.code == ErrorCode::NotFound && statement::find_held(&trino, &user, &id).await?.is_some() =>
-        {
+        Err(error) if error.code == ErrorCode::NotFound && find_held(&trino, &user, &id).await?.is_some() => {
             let fate = withdraw(&trino, &user, &id, not_started()).await?;
             answer_to_withdrawal(fate, &trino, &user, &id).await
         }
@@ -375,8 +387,12 @@ async fn cancel_held(
     trino: State<Arc<Trino>>,
     session: Session,
     Path(id): Path<QueryId>,
+    Query(wait): Query<Wait>,
 ) -> Result<StatusCode, ApiError> {
     let user = session.sender.permitted()?;
+    if wait.holder.is_some() && find_held(&trino, user, &id).await?.is_none() {
+        held_statement::withdraw_unstored(&trino, &id, not_started()).await?;
+    }
     let fate = withdraw(&trino, user, &id, not_started()).await?;
     answer_to_withdrawal(if_sent_on(session.timeline, fate, &trino)?, &trino, user, &id).await
 }

@@ -16,6 +16,7 @@ use object_store::ObjectStoreExt;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 pub use self::page_reader::PageReader;
+use super::from_owner::learn_from;
 use super::{Queries, record_lost};
 use crate::confirmed::Confirmed;
 use crate::context::NodeContext;
@@ -246,7 +247,12 @@ impl Results {
             }
         };
         // A little longer than the owner waits, so that the connection to it is kept.
-        timeout(LONGEST_WAIT + POLL_INTERVAL, asking).await.ok()?
+        let is_unchanged = timeout(LONGEST_WAIT + POLL_INTERVAL, asking).await.ok()??;
+        // A short query's news is most likely its end, and then the ledger need not be read.
+        if !is_unchanged && page == 0 && log.owner != self.node.id {
+            learn_from(&self.node, log.owner, &log.id, false, Duration::ZERO).await;
+        }
+        Some(is_unchanged)
     }
 
     /// Waits a while. True if the log has not grown beyond `length` and the query is still this node's.

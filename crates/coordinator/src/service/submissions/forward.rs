@@ -7,16 +7,25 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use holdfast_protocol::ErrorCode::{CatalogUnavailable, Overloaded, PermissionDenied, StoreUnavailable};
 use holdfast_protocol::{NodeId, QueryError};
-use rand::seq::SliceRandom;
 
 use super::{Request, Submissions, Submitted};
-use crate::membership::calls;
+use crate::membership::{Member, calls};
+use crate::service::from_owner::{preference, remember_ended_log, small_ended_log};
 
 /// A peer can be heard through the ledger and still be cut off from this node.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+/// A peer that keeps accepting other queries is only busy, and to submit here as well would double the work. It gets
+/// up to so many times as long.
+const PERIODS_FOR_BUSY_PEER: u32 = 4;
+/// A query goes to the peer that its id prefers, unless that has a quarter more unanswered than another, and this many.
+const SLACK: usize = 2;
+
+/// A peer's answer. A query that has ended already comes with its log, and so with a small result.
+type Reply = (Result<Submitted, QueryError>, Option<Bytes>);
 
 pub(super) enum Forwarded<'a> {
     Answered(Box<Result<Submitted, QueryError>>),
@@ -39,19 +48,41 @@ impl Forwarded<'_> {
 
 impl Submissions {
     pub(super) async fn forward<'a>(&'a self, request: &'a Request) -> Forwarded<'a> {
-        let Some(peer) = self.choose_peer() else { return Forwarded::No };
-        let mut call = Box::pin(async move {
-            let _unanswered = self.node.membership.forwards.begin(peer);
-            let question = (request, self.node.id);
-            tokio::select! {
-                answer = self.node.membership.call(peer, calls::SUBMIT, &question) => answer.map(Forwarded::from_answer),
-                () = self.node.membership.falls_silent(peer) => None,
+        let mut asked = Vec::new();
+        while let Some(peer) = self.choose_peer(request, &asked) {
+            match self.forward_to(peer, request).await {
+                Forwarded::No => asked.push(peer),
+                forwarded => return forwarded,
             }
+        }
+        Forwarded::No
+    }
+
+    async fn forward_to<'a>(&'a self, peer: NodeId, request: &'a Request) -> Forwarded<'a> {
+        let membership = &self.node.membership;
+        let mut call = Box::pin(async move {
+            let (_unanswered, question) = (membership.forwards.begin(peer), (request, self.node.id));
+            let asking = membership.call::<Reply>(peer, calls::SUBMIT, &question);
+            let (answer, ended_log) = membership.unless_silent(peer, asking).await??;
+            if let Ok(Submitted { status, .. }) = &answer {
+                membership.contacts.of(peer).note_acceptance();
+                membership.silent.note_answer(&peer);
+                match ended_log {
+                    Some(log) => remember_ended_log(&self.node, &log),
+                    None => self.own_ids.note_owner(&status.id, status.owner),
+                }
+            }
+            Some(Forwarded::from_answer(answer))
         });
-        let later: Option<BoxFuture<_>> = match tokio::time::timeout(GIVE_UP_AFTER, &mut call).await {
-            Ok(Some(forwarded)) => return forwarded,
-            Ok(None) => None,
-            Err(_) => Some(Box::pin(async { call.await.unwrap_or(Forwarded::InDoubt(None)) })),
+        let mut periods = 1;
+        let later: Option<BoxFuture<_>> = loop {
+            let is_busy = || membership.contacts.of(peer).has_accepted_within(GIVE_UP_AFTER / 2);
+            match tokio::time::timeout(GIVE_UP_AFTER, &mut call).await {
+                Ok(Some(forwarded)) => return forwarded,
+                Ok(None) => break None,
+                Err(_) if periods < PERIODS_FOR_BUSY_PEER && is_busy() => periods += 1,
+                Err(_) => break Some(Box::pin(async { call.await.unwrap_or(Forwarded::InDoubt(None)) })),
+            }
         };
         self.node.membership.silent.note_silence(peer, Instant::now());
         let (membership, query) = (self.node.membership.clone(), request.query.clone());
@@ -59,25 +90,41 @@ impl Submissions {
         Forwarded::InDoubt(later)
     }
 
-    fn choose_peer(&self) -> Option<NodeId> {
-        let draining = self.node.lifecycle.draining().is_cancelled();
+    /// The next peer to ask, after those that have said no. Usually one is asked, and this node takes what that refuses.
+    /// But while this node's ledger is behind it would refuse too, and so it asks them all.
+    fn choose_peer(&self, request: &Request, asked: &[NodeId]) -> Option<NodeId> {
+        let (membership, draining) = (&self.node.membership, self.node.lifecycle.draining().is_cancelled());
         if !draining && !self.node.settings.stable {
             return None;
         }
-        let mut peers = self.node.membership.active_peers();
-        peers.retain(|peer| {
-            (draining || !peer.stable) && !self.node.membership.silent.contains(&peer.id, Instant::now())
-        });
+        let is_usual = |peer: &Member| {
+            asked.is_empty() && (draining || !peer.stable) && !membership.silent.contains(&peer.id, Instant::now())
+        };
+        let mut peers = membership.active_peers();
+        if peers.iter().any(is_usual) || !self.node.ledger.is_behind() {
+            peers.retain(is_usual);
+        } else {
+            let is_there = |peer: NodeId| !membership.contacts.of(peer).has_failed_within(GIVE_UP_AFTER);
+            peers.retain(|peer| !asked.contains(&peer.id) && is_there(peer.id));
+        }
         // Heartbeats lag behind a cluster that has just started, so if none tells of workers, any peer is worth asking.
         if peers.iter().any(|peer| peer.workers > 0) {
             peers.retain(|peer| peer.workers > 0);
         }
         // One that has just gone silent answers nothing, and so gets no more long before it is found out.
-        peers.shuffle(&mut rand::rng());
-        peers.iter().map(|peer| peer.id).min_by_key(|peer| self.node.membership.forwards.count(peer))
+        let loads = Vec::from_iter(peers.iter().map(|peer| (peer.id, membership.forwards.count(&peer.id))));
+        let least = loads.iter().map(|(_, load)| *load).min()?;
+        let within_bound = loads.into_iter().filter(|(_, load)| *load <= least + least / 4 + SLACK);
+        within_bound.map(|(peer, _)| peer).max_by_key(|peer| preference(&request.query, *peer))
     }
 
-    pub async fn submit_for_peer(self: &Arc<Self>, request: Request, peer: NodeId) -> Result<Submitted, QueryError> {
+    pub async fn submit_for_peer(self: &Arc<Self>, request: Request, peer: NodeId) -> Reply {
+        let answer = self.accept_for_peer(request, peer).await;
+        let ended_log = answer.as_ref().ok().and_then(|it| small_ended_log(&self.node, &it.status.id));
+        (answer, ended_log)
+    }
+
+    async fn accept_for_peer(self: &Arc<Self>, request: Request, peer: NodeId) -> Result<Submitted, QueryError> {
         if !self.node.shares_ledger_with(peer).await {
             return Err(QueryError::new(Overloaded, format!("this coordinator does not know {peer}")));
         }

@@ -7,6 +7,7 @@ mod admission;
 mod deferred;
 mod forestall;
 mod forward;
+mod hold;
 mod in_doubt;
 mod jobs;
 mod overtaken;
@@ -17,6 +18,7 @@ mod submit;
 use std::sync::Arc;
 
 pub use deferred::{Deferred, LONGEST_DEFERRAL, Wanted};
+use hold::Unstored;
 use holdfast_protocol::QueryId;
 use in_doubt::InDoubt;
 use submission::Submitted;
@@ -37,6 +39,7 @@ pub struct Submissions {
     plans: Plans,
     deferred: Deferred,
     in_doubt: InDoubt,
+    unstored: Unstored,
 }
 
 impl Submissions {
@@ -52,7 +55,8 @@ impl Submissions {
         let floor_bytes = settings.planning_memory() as usize / 2;
         let planning = || Planning::new(settings.planning_threads.into(), settings.planning_queue, floor_bytes);
         let (planning, plans) = ([planning()?, planning()?], Plans::new(settings.reuse_memory() / 2));
-        Ok(Self { node, queries, own_ids, reuse, planning, plans, deferred, in_doubt: InDoubt::default() })
+        let (in_doubt, unstored) = Default::default();
+        Ok(Self { node, queries, own_ids, reuse, planning, plans, deferred, in_doubt, unstored })
     }
 
     /// Notes that a submission under this id may yet be accepted, so that no repeat of it is told otherwise.

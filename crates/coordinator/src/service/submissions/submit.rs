@@ -39,9 +39,7 @@ impl Submissions {
         query: QueryId,
         submission: Submission,
     ) -> Result<Submitted, QueryError> {
-        let submitted = self.submit_as(sender, query, submission, IdSource::ThisNode).await?;
-        self.own_ids.note_owner_of_own_id(&submitted.status.id, submitted.status.owner);
-        Ok(submitted)
+        self.submit_as(sender, query, submission, IdSource::ThisNode).await
     }
 
     async fn submit_as(
