@@ -65,6 +65,31 @@ def test_a_coordinator_is_told_the_memory_of_its_pod():
     assert helm("template", "sql", values={"coordinators": {"memoryGiB": 1.5}}).count("--memory=1536MiB") == 2
 
 
+def test_the_chart_takes_a_coordinator_out_by_its_readiness_and_restarts_it_only_by_its_health():
+    pods = [
+        it["spec"]["template"]["spec"]
+        for it in render()
+        if it["metadata"]["name"].endswith("coordinators") and it["kind"] == "Deployment"
+    ]
+    probes = [
+        [pod["containers"][0][f"{kind}Probe"]["httpGet"]["path"] for kind in ("readiness", "liveness")] for pod in pods
+    ]
+    assert probes == [["/v1/ready", "/v1/health"]] * 2
+    for cloud in ("aws", "azure"):
+        resources = render(cloud=cloud, service={"type": "LoadBalancer"})
+        [service] = [it for it in resources if (it["kind"], it["metadata"]["name"]) == ("Service", "sql")]
+        assert "/v1/ready" in service["metadata"]["annotations"].values()
+
+
+def test_the_ingress_has_the_rules_that_are_tested_with_haproxy_and_repeats_no_put():
+    ingresses = [it for it in render(ingress={"host": "sql.example.org"}) if it["kind"] == "Ingress"]
+    by_path = {it["spec"]["rules"][0]["http"]["paths"][0]["path"]: it["metadata"]["annotations"] for it in ingresses}
+    repeats = {path: it["nginx.ingress.kubernetes.io/proxy-next-upstream"] for path, it in by_path.items()}
+    assert repeats == {"/": "error timeout", "/v1/queries": "off"}
+    tested = {line.strip() for line in (paths.ROOT / "deploy/haproxy.cfg").read_text().splitlines()}
+    assert set(by_path["/"]["haproxy.org/backend-config-snippet"].splitlines()) < tested
+
+
 def test_the_dockerfile_passes_its_linter_and_has_the_right_compiler():
     subprocess.run([paths.tool("hadolint"), paths.ROOT / "deploy/Dockerfile"], check=True)
     assert f"FROM rust:{PACKAGE['rust-version']}-" in (paths.ROOT / "deploy/Dockerfile").read_text()

@@ -120,12 +120,29 @@ ingress:
   className: ""
   # The secret with the certificate that clients see. The default is `secrets.tls`.
   tlsSecret: ""
-  # The controller must speak TLS to the coordinators, and pass on large statements and headers. Other controllers than
-  # ingress-nginx ignore these, and need their own.
+  # The controller must speak TLS to the coordinators, pass on large statements and headers, and leave a lost coordinator
+  # quickly. Controllers other than these two need their own, after deploy/haproxy.cfg.
   annotations:
+    # ingress-nginx makes no checks of its own, so a request that is under way on a lost machine waits for its client's timeout.
     nginx.ingress.kubernetes.io/backend-protocol: HTTPS
     nginx.ingress.kubernetes.io/proxy-body-size: "0"
     nginx.ingress.kubernetes.io/proxy-buffer-size: 128k
+    nginx.ingress.kubernetes.io/proxy-connect-timeout: "1"
+    nginx.ingress.kubernetes.io/proxy-next-upstream: error timeout
+    # HAProxy's controller gets the rules of deploy/haproxy.cfg.
+    haproxy.org/server-ssl: "true"
+    haproxy.org/check: "true"
+    haproxy.org/check-interval: 200ms
+    haproxy.org/backend-config-snippet: |
+      timeout connect 300ms
+      timeout check 400ms
+      option redispatch 1
+      retry-on conn-failure empty-response
+      http-request disable-l7-retry unless { method GET HEAD DELETE } { path_beg /v1/ /oauth2/token/ } || { method POST } { path /v1/statement }
+      option httpchk
+      http-check send meth GET uri /v1/ready
+      http-check expect status 200 error-status L7OKC
+      default-server inter 200ms fastinter 50ms fall 2 rise 2 on-marked-down shutdown-sessions
 
 monitoring:
   # Its pods may reach the nodes.

@@ -32,8 +32,15 @@ containers:
     ports:
       - {name: https, containerPort: 8080}
     readinessProbe:
-      httpGet: {path: {{ $isWorker | ternary "/v1/linked" "/v1/health" }}, port: https, scheme: HTTPS}
+      {{- if $isWorker }}
+      httpGet: {path: /v1/linked, port: https, scheme: HTTPS}
       periodSeconds: 2
+      {{- else }}
+      # It fails while a peer has the ledger or the store and this one has not. A restart would not help then.
+      httpGet: {path: /v1/ready, port: https, scheme: HTTPS}
+      periodSeconds: 1
+      failureThreshold: 2
+      {{- end }}
     livenessProbe:
       httpGet: {path: /v1/health, port: https, scheme: HTTPS}
       timeoutSeconds: 5
