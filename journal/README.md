@@ -100,6 +100,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Three known slow-downs, and what the fixes beside them cost](known-slow-downs.md)
 - [Where the speed-up went](speed-up.md)
 - [A backlog at etcd must not feed itself](ledger-overload.md)
+- [A burst through a stable coordinator, with a slow etcd](bursts-and-slow-etcd.md)
 - [A statement has a thread only while it computes](planning-in-steps.md)
 - [Planning large scans on the workers](planning-on-workers.md)
 - [Ended queries leave the ledger](archive.md)
@@ -205,6 +206,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 
 ## Users and operators
 - [Trino's protocol over durable pages](trino-protocol.md)
+- [Clients wait out an outage, and leave a coordinator that cannot serve](outages-and-balancers.md)
 - [The console](console.md)
 - [One port, one secret, one certificate](security.md)
 - [Who may read what, and the record of who did](access.md)
