@@ -67,7 +67,7 @@ class Story:
         return 400 in codes and any(code in (NO_ANSWER, 503) for code in codes[: codes.index(400)])
 
     def _refused(self, start: dict) -> bool:
-        """Trino's protocol gives an id even to SQL that cannot be planned, and to a statement that has not started yet."""
+        """Trino's protocol gives an id even to a statement that cannot be planned, and to one that has not started."""
         if "columns" in start:
             return False
         if self.template.verb or self.template.errors or "/start" in start.get("nextUri", ""):
