@@ -11,7 +11,7 @@ use crate::owner::Shared;
 use crate::owner::fleet::Fleet;
 
 /// An attempt's share of a core follows about this much of its time, since most crowds on a worker soon pass.
-const CORE_MEMORY_US: u64 = 2_000_000;
+const CORE_MEMORY_US: u64 = 1_500_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Running {
@@ -52,6 +52,23 @@ impl Running {
             false => self.metrics,
             true => TaskMetrics { peak_memory_bytes: 0, ..self.metrics },
         }
+    }
+
+    fn note_metrics(&mut self, shared: &Shared, metrics: TaskMetrics) {
+        let more = metrics.minus(self.metrics);
+        let (paused, mostly) = (more.paused_us > 0, |us| us > more.run_us / 2);
+        let got_nothing = more.cpu_us == 0 && more.store_bytes == 0 && more.fetched_bytes == 0;
+        let is_blocked = mostly(more.blocked_us);
+        let is_hung = mostly(more.store_wait_us)
+            && got_nothing
+            && !(paused || is_blocked || shared.fleet.is_working_off_store_queue(self.worker));
+        let awaits_core = more.queued_us + more.core_wait_us > (more.queued_us + more.run_us) / 10 * 9;
+        let blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(shared.now));
+        let hung_since = is_hung.then(|| self.hung_since.unwrap_or(shared.now));
+        let was_blocked = more.blocked_us > 0;
+        let core_share = (self.core_share * CORE_MEMORY_US as f32 + more.cpu_us as f32)
+            / (CORE_MEMORY_US + more.cpu_us + more.core_wait_us) as f32;
+        *self = Self { metrics, paused, awaits_core, core_share, blocked_since, was_blocked, hung_since, ..*self };
     }
 
     pub fn is_reliable(&self, fleet: &Fleet) -> bool {
@@ -133,16 +150,15 @@ impl Attempts {
     }
 
     pub fn of(&self, task: TaskId) -> impl Iterator<Item = (&AttemptId, &Running)> {
-        self.from(task).take_while(move |(id, _)| id.task == task)
+        self.running.range(first_of(task)..).take_while(move |(id, _)| id.task == task)
     }
 
     pub fn of_stage(&self, stage: StageId) -> impl Iterator<Item = (AttemptId, &Running)> {
-        let own = self.from(TaskId { stage, index: 0 }).take_while(move |(id, _)| id.task.stage == stage);
+        let own = self
+            .running
+            .range(first_of(TaskId { stage, index: 0 })..)
+            .take_while(move |(id, _)| id.task.stage == stage);
         own.map(|(&id, attempt)| (id, attempt))
-    }
-
-    fn from(&self, task: TaskId) -> impl Iterator<Item = (&AttemptId, &Running)> {
-        self.running.range(AttemptId { task, attempt: Attempt { epoch: Epoch(0), number: 0 } }..)
     }
 
     /// The attempts that would make the rows of this piece: its own, and those of the whole task.
@@ -206,31 +222,30 @@ impl Attempts {
         result
     }
 
-    /// Returns the attempt as it was before, if it is on the books and on that worker.
+    /// Returns the attempt as it was before and the metrics that it has now, if it is on the books and on that worker.
+    /// Every attempt reports with each heartbeat, so this makes do with one search.
     pub fn note_metrics(
         &mut self,
         shared: &Shared,
         id: AttemptId,
         worker: NodeId,
-        metrics: TaskMetrics,
-    ) -> Option<Running> {
-        let before = *self.running.get(&id).filter(|attempt| attempt.worker == worker)?;
-        let more = metrics.minus(before.metrics);
-        let (paused, mostly) = (more.paused_us > 0, |us| us > more.run_us / 2);
-        let got_nothing = more.cpu_us == 0 && more.store_bytes == 0 && more.fetched_bytes == 0;
-        let is_blocked = mostly(more.blocked_us);
-        let is_hung = mostly(more.store_wait_us)
-            && got_nothing
-            && !(paused || is_blocked || shared.fleet.is_working_off_store_queue(worker));
-        let awaits_core = more.queued_us + more.core_wait_us > (more.queued_us + more.run_us) / 10 * 9;
-        let blocked_since = is_blocked.then(|| before.blocked_since.unwrap_or(shared.now));
-        let hung_since = is_hung.then(|| before.hung_since.unwrap_or(shared.now));
-        let was_blocked = more.blocked_us > 0;
-        let core_share = (before.core_share * CORE_MEMORY_US as f32 + more.cpu_us as f32)
-            / (CORE_MEMORY_US + more.cpu_us + more.core_wait_us) as f32;
-        let after =
-            Running { metrics, paused, awaits_core, core_share, blocked_since, was_blocked, hung_since, ..before };
-        self.change(id.task, |running| running.insert(id, after))
+        metrics: impl FnOnce(&Running) -> TaskMetrics,
+    ) -> Option<(Running, TaskMetrics)> {
+        let (mut own, mut of_rivals) = (None, TaskMetrics::default());
+        for (&other, attempt) in self.running.range_mut(first_of(id.task)..).take_while(|(it, _)| it.task == id.task) {
+            if other == id {
+                own = Some(attempt);
+            } else if !attempt.is_counted {
+                of_rivals = of_rivals.max(attempt.counted());
+            }
+        }
+        let attempt = own.filter(|attempt| attempt.worker == worker)?;
+        let before = *attempt;
+        attempt.note_metrics(shared, metrics(&before));
+        if !attempt.is_counted {
+            self.counted = self.counted.minus(of_rivals.max(before.counted())).plus(of_rivals.max(attempt.counted()));
+        }
+        Some((before, attempt.metrics))
     }
 
     pub fn get(&self, id: AttemptId) -> Option<&Running> {
@@ -377,6 +392,10 @@ impl Attempts {
     }
 }
 
+fn first_of(task: TaskId) -> AttemptId {
+    AttemptId { task, attempt: Attempt { epoch: Epoch(0), number: 0 } }
+}
+
 #[cfg(test)]
 mod tests {
     use holdfast_protocol::Role;
@@ -393,12 +412,12 @@ mod tests {
             let id = attempts.name(TaskId { stage: StageId(1), index }, Epoch::FIRST);
             attempts.start(&mut shared.fleet, (id, None), worker, shared.now, false, false);
             let metrics = TaskMetrics { blocked_us, peak_memory_bytes: 10, ..TaskMetrics::default() };
-            attempts.note_metrics(shared, id, worker, metrics);
+            attempts.note_metrics(shared, id, worker, |_| metrics);
         }
         assert_eq!((attempts.memory_on(worker), attempts.counted().peak_memory_bytes), (20, 20));
 
         let (first, &Running { metrics, .. }) = attempts.iter().next().unwrap();
-        attempts.note_metrics(shared, first, worker, TaskMetrics { run_us: 1_000_000, ..metrics });
+        attempts.note_metrics(shared, first, worker, |_| TaskMetrics { run_us: 1_000_000, ..metrics });
         assert_eq!((attempts.memory_on(worker), attempts.counted().peak_memory_bytes), (30, 30));
     }
 }

@@ -13,6 +13,7 @@ use holdfast_protocol::{Entry, ErrorCode, Outcome, QueryError, Segment, Waited};
 use holdfast_retry::Backoff;
 use serde::{Deserialize, Serialize};
 
+use super::handover::claim_time;
 use super::stall::LONGEST_TICK;
 use super::{Phase, Query};
 use crate::owner::{Action, CommitOutcome, CommitProgress, Shared};
@@ -174,7 +175,7 @@ impl Query {
     }
 
     pub fn handle_committed(&mut self, shared: &mut Shared, outcome: CommitOutcome) {
-        let (patience, claim_time) = (self.patience(shared), self.claim_time());
+        let (patience, claim_time) = (self.round.patience(shared, &self.writer), claim_time(&self.writer));
         let is_awaited = |it: &&mut Commit| matches!(it.turn, Turn::Trying { .. }) && self.phase == Phase::Committing;
         let Some(commit) = self.commit.as_mut().filter(is_awaited) else { return };
         let pause = ((shared.now - commit.since) / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);

@@ -14,8 +14,8 @@ use holdfast_protocol::{NodeId, QueryId, QueryLog};
 use holdfast_retry::Backoff;
 use serde::{Deserialize, Serialize};
 
-use super::commit::Tries;
-use super::{Phase, Query};
+use super::commit::{Commit, Tries};
+use super::writer::Writer;
 use crate::Time;
 use crate::owner::Shared;
 
@@ -39,6 +39,12 @@ pub struct Round {
 }
 
 impl Round {
+    /// Returns how long this owner tries before it offers the query, or `None` if there is nobody to hand over to.
+    pub(super) fn patience(&self, shared: &Shared, writer: &Writer) -> Option<Duration> {
+        let patience = PATIENCE.ceiling(self.number).saturating_sub(claim_time(writer)).max(PATIENCE.ceiling(0));
+        (!shared.pressure.peers.is_empty()).then_some(patience)
+    }
+
     /// Whether every peer has tried the query, or has let the time pass for which this owner has been stuck with it.
     pub(super) fn is_over(&self, shared: &Shared, stuck_for: Duration) -> bool {
         self.tried_by.len() >= shared.pressure.peers.len()
@@ -56,53 +62,47 @@ pub(in crate::owner) struct Offer {
     tries: Option<(Tries, u32)>,
 }
 
-impl Query {
-    /// Returns how long this owner tries before it offers the query, or `None` if there is nobody to hand over to.
-    pub(super) fn patience(&self, shared: &Shared) -> Option<Duration> {
-        let patience = PATIENCE.ceiling(self.round.number).saturating_sub(self.claim_time()).max(PATIENCE.ceiling(0));
-        (!shared.pressure.peers.is_empty()).then_some(patience)
-    }
-
-    /// Returns how long a peer needs to take an offer, at the ledger's present speed.
-    pub(super) fn claim_time(&self) -> Duration {
-        self.writer.latency().min(SLOWEST_CALL) * CALLS_PER_CLAIM
-    }
-
-    pub fn offer_to_peers(&self, shared: &Shared) -> Option<Offer> {
-        let (now, patience) = (shared.now, self.patience(shared)?);
-        let stuck_for = now - self.stuck_since(now, patience)?;
-        let mut round = self.round.clone();
-        if round.is_over(shared, stuck_for) {
+impl Offer {
+    /// Offers a query whose owner has been stuck with it for longer than its patience: on the store since then, or in its commit.
+    pub(super) fn if_stuck(
+        shared: &Shared,
+        query: &QueryId,
+        round: &Round,
+        on_store: Option<Time>,
+        commit: Option<&Commit>,
+        writer: &Writer,
+    ) -> Option<Self> {
+        let (now, patience) = (shared.now, round.patience(shared, writer)?);
+        let since = on_store.filter(|&since| now - since >= patience).or_else(|| commit?.stuck_since(now, patience))?;
+        let mut round = round.clone();
+        if round.is_over(shared, now - since) {
             round = Round { number: round.number + 1, tried_by: Vec::new(), tried_earlier: round.tried_by };
         }
         round.tried_by.push(shared.me);
-        let tries = self.commit.as_ref().map(|commit| (commit.tries(now), self.writer.next_position()));
-        Some(Offer { query: self.id().clone(), owner: shared.me, round, tries })
+        let tries = commit.map(|commit| (commit.tries(now), writer.next_position()));
+        Some(Self { query: query.clone(), owner: shared.me, round, tries })
     }
 
-    /// Offers a query that waits for a place, unless it came by an offer. This owner has not tried it, and is the last to.
-    pub fn offer_from_queue(&self, shared: &Shared) -> Option<Offer> {
-        let round = Round { tried_earlier: vec![shared.me], ..Round::default() };
-        (!self.is_admitted && self.phase == Phase::Running && self.round == Round::default()).then(|| Offer {
-            query: self.id().clone(),
-            owner: shared.me,
-            round,
+    /// Offers a query that waits for a place. This owner has not tried it, and is the last to.
+    pub(super) fn from_queue(owner: NodeId, query: &QueryId) -> Self {
+        Self {
+            query: query.clone(),
+            owner,
+            round: Round { tried_earlier: vec![owner], ..Round::default() },
             tries: None,
-        })
-    }
-
-    /// A query can do without a search of the store, unless a choice is about to be given up for want of its answer.
-    fn stuck_since(&self, now: Time, patience: Duration) -> Option<Time> {
-        let search = self.search.unanswered_since().filter(|_| self.graph.broken_since().is_some());
-        let on_store = self.writer.unstored_since().or(search.filter(|_| self.phase == Phase::Running));
-        on_store.filter(|&since| now - since >= patience).or_else(|| self.commit.as_ref()?.stuck_since(now, patience))
-    }
-
-    /// For a claim of `log`.
-    pub(super) fn accept_offer(&mut self, log: &QueryLog, offer: &Offer) {
-        self.round = offer.round.clone();
-        if let Some((commit, (tries, position))) = self.commit.as_mut().zip(offer.tries) {
-            commit.inherit(tries, position == log.next_position, offer.round.number > 0);
         }
     }
+
+    /// Passes on what the commit has been through to the owner that claims `log`, and returns its round.
+    pub(super) fn accept(&self, log: &QueryLog, commit: Option<&mut Commit>) -> Round {
+        if let Some((commit, (tries, position))) = commit.zip(self.tries) {
+            commit.inherit(tries, position == log.next_position, self.round.number > 0);
+        }
+        self.round.clone()
+    }
+}
+
+/// Returns how long a peer needs to take an offer, at the ledger's present speed.
+pub(super) fn claim_time(writer: &Writer) -> Duration {
+    writer.latency().min(SLOWEST_CALL) * CALLS_PER_CLAIM
 }

@@ -135,7 +135,7 @@ impl Query {
                 attempts: &self.attempts,
                 estimator: self.speculation.estimator(&shared.fleet, stage),
                 zone: self.zone_for(stage),
-                is_in_tail: stage.need().pending().is_empty() && self.graph.has_all_inputs(id),
+                has_all_inputs: self.graph.has_all_inputs(id),
                 is_awaited: self.attempts.iter().next_back().is_some_and(|(last, _)| last.task.stage > id),
                 may_relaunch: self.poison.allows_launch(shared.now, is_rebuild)
                     && (!is_rebuild || shared.rebuilds.allows_first(shared.shares.rebuilds)),

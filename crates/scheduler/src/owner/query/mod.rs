@@ -27,6 +27,7 @@
 //! | `orders` | Which workers have something, and how to address them |
 //! | `stall` | Whether the query is getting nowhere |
 //! | `probation` | Whether it may be what kills its owners |
+//! | `handover` | Which coordinators have tried it, and when it is offered to the others |
 //! | `workload` | How much work it is, and so where it stands among the others |
 //! | `recorder`, `latency` | What people get to see of all this, and where the time went |
 //!
@@ -45,7 +46,6 @@
 //! | `loss` | What is lost when a worker or an output goes? |
 //! | `slow_holders` | Are a slow worker's outputs saved, made again or left where they are? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
-//! | `handover` | When does its owner offer it to the other coordinators? |
 //! | `takeover` | How does a new owner carry on? |
 //! | `standing` | In which lane is it, and with what priority? |
 //! | `ending` | How does it end, or leave this owner? |
@@ -240,7 +240,7 @@ impl Query {
             adoption: Adoption::default(),
             orders: Orders::new(log.id.clone(), epoch),
             stall: Stall::inherited(shared, log.waited),
-            recorded_waits: RecordedWaits { waited: log.waited, owned_since: shared.now },
+            recorded_waits: RecordedWaits::new(shared.now, log.waited, epoch),
             reprieve: log.reprieve,
             poison: PoisonBackoff::new(log),
             probation: probation::State::default(),
@@ -304,7 +304,7 @@ impl Query {
 
     pub fn handle_appended(&mut self, shared: &mut Shared, position: u32, outcome: AppendOutcome) -> Standing {
         let standing = self.writer.handle_appended(shared, position, outcome);
-        self.after_hold(shared.now, standing)
+        self.probation.after_hold(shared.now, standing, &self.writer)
     }
 
     /// Only a write proves ownership, so this makes one.

@@ -65,19 +65,10 @@ impl Query {
         self.graph[id.task.stage].note_failure(view, id, worker, &Failure::Returned);
     }
 
-    /// Limits and bills go by what workers report, and a worker's clocks may be wrong by any amount. But no attempt has
-    /// spent more time than has passed since its launch.
-    fn believable(&self, shared: &Shared, id: AttemptId, metrics: TaskMetrics) -> TaskMetrics {
-        let longest = match self.attempts.get(id).filter(|_| id.attempt.epoch == self.epoch()) {
-            Some(attempt) => (shared.now - attempt.started).mul_f64(CLOCK_ERROR),
-            None => self.recorder.age(shared.now) + AGE_ERROR,
-        };
-        metrics.within(longest.as_micros() as u64)
-    }
-
     pub fn handle_progress(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId, metrics: TaskMetrics) {
-        let metrics = self.believable(shared, id, metrics);
-        if let Some(before) = self.attempts.note_metrics(shared, id, worker, metrics) {
+        let (is_own, age) = (id.attempt.epoch == self.epoch(), self.recorder.age(shared.now));
+        let metrics = |it: &Running| believable(metrics, is_own.then(|| shared.now - it.started), age);
+        if let Some((before, metrics)) = self.attempts.note_metrics(shared, id, worker, metrics) {
             self.workload.note(id.task.stage, before.metrics, metrics);
             self.speculation.note_progress(shared, id.task.stage, worker, metrics.minus(before.metrics));
             self.note_report(worker, id.task, metrics);
@@ -114,7 +105,9 @@ impl Query {
     /// Returns whether it did.
     pub(super) fn offer(&mut self, shared: &mut Shared, holder: Option<NodeId>, mut output: Output) -> bool {
         let id = output.id;
-        output.metrics = self.believable(shared, id, output.metrics);
+        let own = self.attempts.get(id).filter(|_| id.attempt.epoch == self.epoch());
+        output.metrics =
+            believable(output.metrics, own.map(|it| shared.now - it.started), self.recorder.age(shared.now));
         self.inherit_usage(&output.unlogged_usage);
         self.usages.note_shared_build(id.task.stage, output.metrics);
         let wins = self.graph.lacks(id.task, output.piece, &shared.fleet) && {
@@ -176,7 +169,7 @@ impl Query {
         if is_complete && !is_rebuild && self.tasks_finished() > self.recorder.base().tasks_finished {
             self.stall.note_progress(shared.now);
             if self.phase == Phase::Running {
-                self.end_probation();
+                self.probation.end(&mut self.writer);
             }
         } else if id.attempt.epoch == self.epoch() || (holder.is_some() && self.phase == Phase::Running) {
             self.note_repair(shared, Repair::Made(id.task, piece));
@@ -354,4 +347,10 @@ impl Query {
             }
         }
     }
+}
+
+/// Limits and bills go by what workers report, and a worker's clocks may be wrong by any amount. But no attempt has spent more
+/// time than has passed since its launch, if this owner knows when that was, or else than its query's `age`.
+fn believable(metrics: TaskMetrics, since_launch: Option<Duration>, age: Duration) -> TaskMetrics {
+    metrics.within(since_launch.map_or(age + AGE_ERROR, |it| it.mul_f64(CLOCK_ERROR)).as_micros() as u64)
 }

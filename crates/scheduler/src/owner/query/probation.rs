@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use holdfast_protocol::{Entry, ErrorCode, Probation, QueryError, QueryLog};
 
-use super::{Phase, Query, Standing};
+use super::writer::Writer;
+use super::{Phase, Standing};
 use crate::Time;
 use crate::owner::Shared;
 
@@ -33,9 +34,9 @@ pub(super) enum State {
     Watched { strikes: u32, since: Option<Time> },
 }
 
-impl Query {
-    /// Adds to the claim what the loss of the last owner says about the query.
-    pub(super) fn begin_probation(&mut self, shared: &Shared, log: &QueryLog) {
+impl State {
+    /// Adds to a claim what the loss of the last owner says about the query.
+    pub fn begin(shared: &Shared, log: &QueryLog, writer: &mut Writer) -> Self {
         let before = log.probation;
         let strikes = match log.owner != shared.me && !shared.pressure.accounted_for.contains(&log.owner) {
             true if before.is_held => before.strikes.saturating_sub(1),
@@ -44,75 +45,81 @@ impl Query {
         };
         // No stall ends a write that is committing. It is settled like one that has crashed its owners.
         if strikes > before.strikes && hold_for(before.strikes) >= Some(shared.settings.stall_timeout) {
-            self.writer.push(Entry::CrashedOwner);
+            writer.push(Entry::CrashedOwner);
         }
         let probation = Probation { strikes, is_held: strikes >= STRIKES_TO_HOLD };
         if probation != before {
-            self.writer.push(Entry::Probation(probation));
+            writer.push(Entry::Probation(probation));
         }
-        self.probation = match strikes {
-            0 => State::Clear,
-            _ if probation.is_held => State::Held { strikes, since: None },
-            _ => State::Watched { strikes, since: None },
-        };
+        match strikes {
+            0 => Self::Clear,
+            _ if probation.is_held => Self::Held { strikes, since: None },
+            _ => Self::Watched { strikes, since: None },
+        }
     }
 
     /// Passes on what an append means, but that a claim takes effect only after its hold.
-    pub(super) fn after_hold(&mut self, now: Time, standing: Standing) -> Standing {
-        match (self.probation, standing) {
-            (State::Held { strikes, .. }, Standing::Claimed) => {
-                self.probation = State::Held { strikes, since: Some(now) };
+    pub fn after_hold(&mut self, now: Time, standing: Standing, writer: &Writer) -> Standing {
+        match (*self, standing) {
+            (Self::Held { strikes, .. }, Standing::Claimed) => {
+                *self = Self::Held { strikes, since: Some(now) };
                 Standing::Unchanged
             }
-            (State::Released { strikes, position }, Standing::Unchanged) if self.writer.is_written(position) => {
-                self.probation = State::Watched { strikes, since: None };
+            (Self::Released { strikes, position }, Standing::Unchanged) if writer.is_written(position) => {
+                *self = Self::Watched { strikes, since: None };
                 Standing::Claimed
             }
             _ => standing,
         }
     }
 
-    /// Call with each tick.
-    pub(super) fn review_probation(&mut self, shared: &Shared) {
-        match (self.probation, self.phase) {
-            (State::Held { strikes, since: Some(since) }, Phase::Claiming) => {
-                self.review_hold(shared, strikes, shared.now - since);
+    pub fn is_held(self) -> bool {
+        matches!(self, Self::Held { since: Some(_), .. })
+    }
+
+    /// Returns the error to fail with, if the hold has lasted for as long as a query may stall.
+    pub fn handle_tick(
+        &mut self,
+        shared: &Shared,
+        phase: Phase,
+        commits: bool,
+        writer: &mut Writer,
+    ) -> Option<QueryError> {
+        match (*self, phase) {
+            (Self::Held { strikes, since: Some(since) }, Phase::Claiming) => {
+                let held_for = shared.now - since;
+                let is_due = hold_for(strikes) <= Some(held_for)
+                    // A run in which nothing can happen would prove nothing.
+                    && (commits || (shared.is_discovered() && shared.fleet.placement.workers() > 0));
+                let is_overdue = held_for >= shared.settings.stall_timeout;
+                if is_due || (is_overdue && commits) {
+                    let position = writer.push(Entry::Probation(Probation { strikes, is_held: false }));
+                    *self = Self::Released { strikes, position };
+                } else if is_overdue {
+                    let why = "coordinators in a row vanished as they began to run the query";
+                    let message = format!("no task finished for {} s: {strikes} {why}", held_for.as_secs());
+                    return Some(QueryError::new(ErrorCode::NoProgress, message));
+                }
             }
-            (State::Watched { strikes, since }, Phase::Running | Phase::Committing) => match since {
-                None => self.probation = State::Watched { strikes, since: Some(shared.now) },
-                Some(since) if shared.now - since >= CLEARED_AFTER => self.end_probation(),
+            (Self::Watched { strikes, since }, Phase::Running | Phase::Committing) => match since {
+                None => *self = Self::Watched { strikes, since: Some(shared.now) },
+                Some(since) if shared.now - since >= CLEARED_AFTER => self.end(writer),
                 Some(_) => {}
             },
             _ => {}
         }
+        None
     }
 
-    fn review_hold(&mut self, shared: &Shared, strikes: u32, held_for: Duration) {
-        let is_due = hold_for(strikes) <= Some(held_for)
-            // A run in which nothing can happen would prove nothing.
-            && (self.commit.is_some() || (shared.is_discovered() && shared.fleet.placement.workers() > 0));
-        let is_overdue = held_for >= shared.settings.stall_timeout;
-        if is_due || (is_overdue && self.commit.is_some()) {
-            let position = self.writer.push(Entry::Probation(Probation { strikes, is_held: false }));
-            self.probation = State::Released { strikes, position };
-        } else if is_overdue {
-            let (seconds, why) = (held_for.as_secs(), "coordinators in a row vanished as they began to run the query");
-            let message = format!("no task finished for {seconds} s: {strikes} {why}");
-            self.fail(shared, QueryError::new(ErrorCode::NoProgress, message));
-        } else if let Some(error) = self.passed_limit(shared) {
-            self.fail(shared, error);
-        }
-    }
-
-    pub(super) fn end_probation(&mut self) {
-        let State::Watched { strikes, .. } = self.probation else { return };
+    pub fn end(&mut self, writer: &mut Writer) {
+        let Self::Watched { strikes, .. } = *self else { return };
         let cleared = Entry::Probation(Probation::default());
         // Every query of a lost coordinator has one strike, and thousands may be idle.
         match strikes {
-            1 => self.writer.push_lazily(cleared),
-            _ => self.writer.push(cleared),
+            1 => writer.push_lazily(cleared),
+            _ => writer.push(cleared),
         };
-        self.probation = State::Clear;
+        *self = Self::Clear;
     }
 }
 

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use holdfast_protocol::{ErrorCode, Piece, QueryError, TaskId, Waited};
 
-use super::Query;
-use super::attempts::Running;
+use super::attempts::{Attempts, Running};
+use super::graph::Graph;
 use crate::Time;
 use crate::owner::Shared;
 
@@ -49,55 +49,19 @@ pub(super) enum Repair {
     GaveUp(TaskId),
 }
 
-impl Query {
-    pub(super) fn note_repair(&mut self, shared: &Shared, repair: Repair) {
-        let missing = self.graph.stages().iter().map(|stage| stage.need().missing()).sum();
-        self.stall.note_repair(shared.now, repair, missing);
-    }
-
-    pub(super) fn check_progress(&mut self, shared: &Shared) {
-        if self.search.holds_up_query(shared.now) {
-            self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, "its saved outputs cannot be listed"));
-        }
-        let circumstance = self.circumstance(shared);
-        if let Some(error) = self.stall.handle_tick(shared.now, circumstance, shared.settings.stall_timeout)
-            && !self.has_long_runner(shared)
-        {
-            self.fail(shared, error);
-        }
-    }
-
-    fn circumstance(&self, shared: &Shared) -> Circumstance {
-        let waits_for_slot = || self.may_launch(shared.now);
-        let is_waiting = || !self.is_admitted || !self.writer.is_idle() || waits_for_slot();
-        let can_run = || self.attempts.iter().any(|(id, _)| self.graph.has_all_inputs(id.task.stage));
-        match () {
-            () if shared.fleet.placement.workers() == 0 => Circumstance::NoWorkers,
-            () if self.is_paused(shared) => Circumstance::Waiting,
-            () if self.is_admitted && self.search.holds_up_query(shared.now) => Circumstance::BeingTried,
-            () if self.attempts.is_empty() && is_waiting() => Circumstance::Waiting,
-            () if !self.attempts.is_empty() && self.attempts.iter().all(|(_, it)| it.awaits_core) => {
-                Circumstance::Waiting
-            }
-            () if can_run() || waits_for_slot() => Circumstance::BeingTried,
-            () => Circumstance::Blocked,
-        }
-    }
-
-    /// An attempt that has all its inputs and has outlived the trouble around it is a long task, not a stall. Unless
-    /// it has been getting nowhere itself.
-    fn has_long_runner(&self, shared: &Shared) -> bool {
-        let is_old = |started| shared.now - started >= shared.settings.stall_timeout / 2;
-        // One that was adopted has run for longer than this owner knows of it.
-        let has_run_long = |it: &Running| {
-            let run = Duration::from_micros(it.metrics.run_us.saturating_sub(it.metrics.blocked_us));
-            run >= shared.settings.stall_timeout / 2 && it.hung_since.is_none()
-        };
-        let is_long = |it: &Running| {
-            (is_old(it.started) || has_run_long(it)) && !it.blocked_since.or(it.hung_since).is_some_and(is_old)
-        };
-        self.attempts.iter().any(|(id, attempt)| is_long(attempt) && self.graph.has_all_inputs(id.task.stage))
-    }
+/// An attempt that has all its inputs and has outlived the trouble around it is a long task, not a stall. Unless
+/// it has been getting nowhere it
+pub(super) fn has_long_runner(shared: &Shared, attempts: &Attempts, graph: &Graph) -> bool {
+    let is_old = |started| shared.now - started >= shared.settings.stall_timeout / 2;
+    // One that was adopted has run for longer than this owner knows of it.
+    let has_run_long = |it: &Running| {
+        let run = Duration::from_micros(it.metrics.run_us.saturating_sub(it.metrics.blocked_us));
+        run >= shared.settings.stall_timeout / 2 && it.hung_since.is_none()
+    };
+    let is_long = |it: &Running| {
+        (is_old(it.started) || has_run_long(it)) && !it.blocked_since.or(it.hung_since).is_some_and(is_old)
+    };
+    attempts.iter().any(|(id, attempt)| is_long(attempt) && graph.has_all_inputs(id.task.stage))
 }
 
 #[derive(Debug)]
@@ -150,7 +114,7 @@ impl Stall {
         *self = Self::new(now);
     }
 
-    fn note_repair(&mut self, now: Time, repair: Repair, missing: u32) {
+    pub fn note_repair(&mut self, now: Time, repair: Repair, missing: u32) {
         let is_first = self.repairs.insert(repair);
         if is_first || missing < self.fewest_missing {
             let fewest_missing = if is_first { u32::MAX } else { missing };

@@ -17,7 +17,7 @@ use super::checkpoints::{self, Counts};
 use super::exchange::Winner;
 use super::flow::Flow;
 use super::homes;
-use super::{Phase, Query};
+use super::{Phase, Query, probation};
 use crate::Event;
 use crate::owner::Shared;
 
@@ -121,13 +121,13 @@ impl Query {
     pub fn claiming(shared: &Shared, log: QueryLog, serial: u64) -> Self {
         let mut query = Self::from_log(shared, &log, log.epoch.next());
         if let Some(offer) = shared.pressure.offers().find(|offer| offer.query == log.id && offer.owner == log.owner) {
-            query.accept_offer(&log, offer);
+            query.round = offer.accept(&log, query.commit.as_mut());
         }
         query.writer.push(Entry::Claimed { epoch: query.epoch(), serial });
         if shared.pressure.peers_out_of_memory.contains(&log.owner) {
             query.writer.push(Entry::CrashedOwner);
         }
-        query.begin_probation(shared, &log);
+        query.probation = probation::State::begin(shared, &log, &mut query.writer);
         query.record_waits(shared.now);
         if query.phase == Phase::Committing {
             query.phase = Phase::Claiming;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{Entry, Waited};
+use holdfast_protocol::{Entry, Epoch, Waited};
 
-use super::Query;
+use super::writer::Writer;
 use crate::Time;
 
 /// A shorter wait is not worth a record, since thousands of queries may be waiting alike,
@@ -20,24 +20,28 @@ const MOST_OVERSTATED: Duration = Duration::from_secs(1);
 /// What the log says, and since when this owner has had the query.
 #[derive(Debug)]
 pub(super) struct RecordedWaits {
-    pub waited: Waited,
-    pub owned_since: Time,
+    waited: Waited,
+    owned_since: Time,
+    least_growth: Duration,
 }
 
-impl Query {
+impl RecordedWaits {
+    pub fn new(now: Time, waited: Waited, epoch: Epoch) -> Self {
+        let least_growth =
+            if epoch.takeovers() >= MANY_TAKEOVERS { LEAST_GROWTH_UNDER_TAKEOVERS } else { LEAST_GROWTH };
+        Self { waited, owned_since: now, least_growth }
+    }
+
     /// Adds the waits to the next record if they have changed enough, and then returns its position.
-    pub(super) fn record_waits(&mut self, now: Time) -> Option<u32> {
-        let waited = self.commit.as_ref().map_or_else(|| self.stall.waited(), |commit| commit.waited(now));
-        let has_many_takeovers = self.epoch().takeovers() >= MANY_TAKEOVERS;
-        let least_growth = if has_many_takeovers { LEAST_GROWTH_UNDER_TAKEOVERS } else { LEAST_GROWTH };
-        let least_growth = least_growth.max((now - self.recorded_waits.owned_since) / PARTS_OF_TENURE);
+    pub fn record(&mut self, now: Time, waited: Waited, writer: &mut Writer) -> Option<u32> {
+        let least_growth = self.least_growth.max((now - self.owned_since) / PARTS_OF_TENURE);
         let has_changed = times(waited)
             .into_iter()
-            .zip(times(self.recorded_waits.waited))
+            .zip(times(self.waited))
             .any(|(time, recorded)| time >= recorded + least_growth || time + MOST_OVERSTATED <= recorded);
         has_changed.then(|| {
-            self.recorded_waits.waited = waited;
-            self.writer.push(Entry::Waited(waited))
+            self.waited = waited;
+            writer.push(Entry::Waited(waited))
         })
     }
 }

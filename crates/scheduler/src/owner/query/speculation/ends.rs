@@ -17,6 +17,7 @@ use holdfast_protocol::{AttemptId, Lane, NodeId};
 
 use super::View;
 use super::estimates::{Backlog, Size};
+use crate::Time;
 use crate::owner::query::attempts::Running;
 use crate::owner::query::stall::patience_with_store;
 use crate::policy::STRAGGLER_SLACK;
@@ -55,7 +56,7 @@ impl View<'_> {
     }
 
     /// Returns a prediction for each attempt, and the backlog of each worker that has any.
-    pub(super) fn predict_ends(&self) -> (Vec<Prediction<'_>>, BTreeMap<NodeId, Backlog>) {
+    pub(super) fn predict_ends(&self, lacked_inputs: Time) -> (Vec<Prediction<'_>>, BTreeMap<NodeId, Backlog>) {
         let mut attempts: Vec<_> = self.attempts.of_stage(self.stage.id()).collect();
         // Each worker serves its own in this order.
         attempts.sort_unstable_by_key(|(id, attempt)| (attempt.worker, id.attempt));
@@ -75,7 +76,8 @@ impl View<'_> {
                 let end_s = backlog.push(start_s, size.left) - (self.shared.now - reported).as_secs_f64();
                 // Its worker may hand it back late. Pieces soon make up for that, but a task that cannot be cut starts afresh.
                 let is_going = self.shared.fleet.is_draining(worker) && self.stage.pieces_of(id.task.index) == 0;
-                let is_doubtful = is_going || self.is_stuck(attempt, share, are_many_blocked);
+                let is_doubtful =
+                    is_going || self.is_stuck(attempt, started.max(lacked_inputs), share, are_many_blocked);
                 predictions.push(Prediction {
                     id,
                     attempt,
@@ -99,7 +101,7 @@ impl View<'_> {
     }
 
     /// A worker can be alive and still get nowhere, in a way that no measurement shows.
-    fn is_stuck(&self, attempt: &Running, share: f64, are_many_blocked: bool) -> bool {
+    fn is_stuck(&self, attempt: &Running, since: Time, share: f64, are_many_blocked: bool) -> bool {
         let (metrics, profile) = (attempt.metrics, self.stage.tally().profile());
         let do_most_wait = !self.stage.definition().inputs.is_empty() && 2 * profile.tasks_finished < profile.tasks;
         let shared_wait_us = if do_most_wait { metrics.peer_wait_us() } else { 0 }
@@ -108,7 +110,7 @@ impl View<'_> {
             Duration::from_micros(shared_wait_us).min(MOST_EXCUSED) + Duration::from_micros(metrics.paused_us);
         self.mean_run().is_some_and(|mean| {
             let expected = mean.mul_f64(share * self.estimator.skew(metrics));
-            self.shared.now - attempt.started > expected * STUCK_FACTOR + STRAGGLER_SLACK + excused
+            self.shared.now - since > expected * STUCK_FACTOR + STRAGGLER_SLACK + excused
         })
     }
 

@@ -24,6 +24,8 @@ use crate::owner::query::graph::StageState;
 
 /// An attempt that has outgrown the mean task is taken to need this share more. Its real size is unknown.
 const OVERRUN_SHARE: f64 = 0.25;
+/// What one task is taken to get from the store, until its stage has shown that.
+const GUESSED_BYTES_PER_S: f64 = 100e6;
 
 /// The rate at which each stage's bytes come from the store. It depends on the size of the stage's requests.
 #[derive(Debug, Default)]
@@ -59,7 +61,7 @@ impl StoreRates {
 
     pub fn estimator<'a>(&self, fleet: &'a Fleet, stage: &StageState) -> Estimator<'a> {
         let profile = stage.tally().profile();
-        let scan_s = stage.definition().scan_bytes as f64 / f64::from(profile.tasks) / fleet.usual_bytes_per_s();
+        let scan_s = stage.definition().scan_bytes as f64 / f64::from(profile.tasks) / GUESSED_BYTES_PER_S;
         let mut estimator = Estimator { fleet, store_s_per_byte: self.s_per_byte(stage.id()), scan_s, mean: None };
         let all = estimator.work(profile.metrics, Speed::default());
         estimator.mean = (profile.tasks_finished > 0).then(|| all.times(1.0 / f64::from(profile.tasks_finished)));

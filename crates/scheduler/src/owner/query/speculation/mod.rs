@@ -35,8 +35,9 @@ const LEAST_SPEED_UP: f64 = 1.5;
 const LEAST_GAIN: Duration = Duration::from_millis(100);
 /// Tasks of less work than this are mostly launching and reporting, which another worker would do no faster.
 const LEAST_WORK_S: f64 = 0.05;
-/// Until a task of a stage has finished, sizes are guesses. An attempt then moves only from a worker that is this much slower.
-const LEAST_SLOWDOWN: f64 = 2.5;
+/// A worker that is this many times slower than usual is not waited for: not until a task of the stage has finished and shown
+/// its size, and not until an attempt is old enough to be raced.
+const CLEAR_SLOWDOWN: f64 = 2.5;
 /// An attempt that has done more than this share of its task is not taken back.
 const KEPT_PROGRESS: f64 = 0.5;
 /// A task is taken back only this often, so wrong estimates cannot keep it from ending.
@@ -52,8 +53,7 @@ pub(super) struct View<'a> {
     pub estimator: Estimator<'a>,
     /// The zone that the stage keeps to, if any.
     pub zone: Option<ZoneId>,
-    /// The stage has all its inputs and nothing left to launch, so its end waits for these attempts.
-    pub is_in_tail: bool,
+    pub has_all_inputs: bool,
     /// Attempts of later stages are under way, and may be waiting for these.
     pub is_awaited: bool,
     /// A task that is taken back could start again at once.
@@ -76,6 +76,8 @@ pub(super) struct Speculation {
     /// The worker that each task or piece is meant for, until it is launched.
     thieves: BTreeMap<(TaskId, Piece), NodeId>,
     thefts: BTreeMap<TaskId, u8>,
+    /// When each stage was last seen to lack an input. Its attempts are late only by the time since then.
+    lacked_inputs: BTreeMap<StageId, Time>,
     has_news: bool,
     next_look: Time,
 }
@@ -131,12 +133,16 @@ impl Speculation {
         let relied_on = view.attempts.of_stage(view.stage.id()).filter(|(_, attempt)| !attempt.straggler);
         let hopeless = relied_on.filter(|&(id, attempt)| view.never_ends(id, attempt));
         let mut decisions: Vec<_> = hopeless.map(|(id, _)| Decision::Race(id)).collect();
+        if !view.has_all_inputs {
+            self.lacked_inputs.insert(view.stage.id(), view.shared.now);
+        }
         // Those races take some of the idle slots, so the others wait for the next look.
-        if !view.is_in_tail || !decisions.is_empty() {
+        if !view.has_all_inputs || !view.stage.need().pending().is_empty() || !decisions.is_empty() {
             return decisions;
         }
         let least_gain_s = (LEAST_GAIN + view.cache_miss).as_secs_f64();
-        let (mut late, backlogs) = view.predict_ends();
+        let (mut late, backlogs) =
+            view.predict_ends(self.lacked_inputs.get(&view.stage.id()).copied().unwrap_or_default());
         late.retain(|it| it.end_s > least_gain_s);
         let mut late: Vec<_> = late.into_iter().filter_map(|it| Some((it, self.remedy(view, &it)?))).collect();
         if late.is_empty() {
@@ -176,6 +182,10 @@ impl Speculation {
         let is_alone = view.attempts.of(id.task).filter(|(_, it)| it.piece == attempt.piece).count() == 1;
         let race = (view.shared.now - attempt.started >= STRAGGLER_SLACK).then_some(Decision::Race(id));
         let has_done_little = size.left.seconds() >= size.whole.seconds() * (1.0 - KEPT_PROGRESS);
+        let is_slow = size.left.slowdown(view.shared.fleet.speed(attempt.worker)) >= CLEAR_SLOWDOWN;
+        // A task of the result holds a part of what may be written ahead of the reader, and another attempt may get none.
+        let may_take_back = !stage.is_result() && self.thefts.get(&id.task).is_none_or(|&it| it < MOST_THEFTS);
+        let take_back = may_take_back.then_some(Decision::TakeBack(id));
         let is_guess = stage.tally().profile().tasks_finished == 0;
         match () {
             () if attempt.straggler || attempt.paused || !is_alone => None,
@@ -187,14 +197,9 @@ impl Speculation {
             // Until it reports it seems not to have begun, though it may be about to end.
             () if attempt.metrics == TaskMetrics::default() => None,
             () if size.whole.seconds() < LEAST_WORK_S || !view.may_relaunch => None,
-            () if is_guess && size.left.slowdown(view.shared.fleet.speed(attempt.worker)) < LEAST_SLOWDOWN => None,
-            () if is_guess && race.is_some() => race,
-            // It holds a part of what the result may write ahead of its reader, and another attempt may get none.
-            () if stage.is_result() => race,
-            () if has_done_little && self.thefts.get(&id.task).is_none_or(|&it| it < MOST_THEFTS) => {
-                Some(Decision::TakeBack(id))
-            }
-            () => race,
+            () if is_guess && !is_slow => None,
+            () if has_done_little && !is_guess => take_back.or(race),
+            () => race.or(take_back.filter(|_| is_slow)),
         }
     }
 }
