@@ -2,7 +2,7 @@
 //!
 //! | an attempt | ends |
 //! |---|---|
-//! | on a worker that is set aside, or that is silent for longer than its task takes | never |
+//! | on a worker that is set aside, or of a dashboard on one that has missed a heartbeat | never |
 //! | that has had nothing from the store for long | never |
 //! | that cannot be cut and whose worker has a notice, or that has taken far longer than its work explains | perhaps never |
 //! | any other | when its worker has got through what is left of it and of those before it |
@@ -42,9 +42,8 @@ impl View<'_> {
         let (now, fleet, settings) = (self.shared.now, &self.shared.fleet, &self.shared.settings);
         let is_sick =
             fleet.health(attempt.worker).may_hang() && !self.stage.inquiry.is_asking(id.task.index, attempt.worker);
-        // A second attempt of a short task costs less than the wait to learn whether its worker has gone.
-        let is_short = self.attempts.lane() == Lane::Dashboard
-            || self.mean_run().is_some_and(|mean| mean + settings.overdue_after() <= settings.suspect_after);
+        // A second attempt costs a dashboard less than the wait to learn whether its worker has gone.
+        let is_short = self.attempts.lane() == Lane::Dashboard;
         let is_silent = || fleet.last_heard(attempt.worker).is_some_and(|at| now - at >= settings.overdue_after());
         // The store may hang for all, so a task waits twice as long before each further attempt.
         let hangs = attempt.hung_since.is_some_and(|since| {
@@ -108,13 +107,9 @@ impl View<'_> {
             + if are_many_blocked { metrics.blocked_us } else { 0 };
         let excused =
             Duration::from_micros(shared_wait_us).min(MOST_EXCUSED) + Duration::from_micros(metrics.paused_us);
-        self.mean_run().is_some_and(|mean| {
+        self.stage.tally().mean_run_us().map(Duration::from_micros).is_some_and(|mean| {
             let expected = mean.mul_f64(share * self.estimator.skew(metrics));
             self.shared.now - since > expected * STUCK_FACTOR + STRAGGLER_SLACK + excused
         })
-    }
-
-    fn mean_run(&self) -> Option<Duration> {
-        self.stage.tally().mean_run_us().map(Duration::from_micros)
     }
 }
