@@ -16,6 +16,8 @@ const MOST_PEERS_OF_EACH: usize = 2;
 const MOST_SAMPLES: usize = 4;
 /// A link is probed against so many panelists at once, so that a slow one among them does not matter.
 const LINK_PARTNERS: usize = 2;
+/// A worker whose readers get this share of the usual rate has no slow link to them.
+const SERVES_WELL: f64 = 0.5;
 /// Probes give up sooner.
 const LONGEST_ROUND: Duration = Duration::from_secs(3);
 
@@ -86,6 +88,10 @@ impl Round {
             let (traffic, store) = (fleet.health(worker).gauges.traffic(), fleet.store_bytes_per_s(worker));
             link.sending += traffic.sending + store;
             link.receiving += traffic.receiving + store;
+            // Uploads and busy partners also hold a probe back. A worker sends slowly only if its readers have found so too.
+            if !self.panel.contains(&worker) && fleet.speed(worker).sending >= SERVES_WELL {
+                link.sending = u64::MAX;
+            }
         }
         self.findings.extend(self.awaited.remove(&worker).then_some((worker, findings)));
     }
