@@ -37,6 +37,25 @@ dropped. The task before knows the true state, and now looks 64 KiB beyond its e
 `simd-csv` splits fields. Unlike `csv-core` it gives them as written, so a quoted empty text is not NULL. `serde_json` takes JSON apart one level at a time, and numbers stay text until their column is known.
 `jiter` was not tried, since it turns on features of two libraries that Arrow uses. Hive's `OpenCSVSerde` and its nested separators have no library. 5,000 random lines against Trino found one difference, in a state that a doubled quote toggles.
 
+## CPU
+The aim was no more CPU than DuckDB. **Gzipped CSV meets it, plain CSV is 1.2 times that, and JSON 2.2 times.** These are CPU seconds for a filtered count of 1.5 million rows
+of 7 columns, as medians of five runs in turn, on a busy machine. Holdfast's are those of a coordinator and a worker, through Trino's client, in a dev build in which only the crate `text` is optimized. No release build was timed.
+
+| file | columns read | Holdfast | its reader alone, compiled as for a release | DuckDB 2.0.1, one thread |
+|---|---|---|---|---|
+| CSV, 118 MiB | 2 | 0.49 | 0.14 | 0.41 |
+| | 7 | 0.83 | 0.42 | 0.70 |
+| The same, gzipped | 2 | 0.67 | | 1.29 |
+| | 7 | 0.97 | | 1.56 |
+| JSON, 194 MiB | 2 | 0.99 | 0.50 | 0.47 |
+| | 7 | 1.65 | 1.17 | 0.75 |
+
+A file of 100 rows answers in 0.04 s, and 5,000 small files in 1.4 s at first and 0.6 s afterwards. A line of 300 MiB is refused in 1.2 s.
+
+- Giving a field as a slice, and unescaping into one buffer, took all of CSV from about 1.5 times DuckDB's CPU to 1.2.
+- Stepping over a JSON value that is not read, in place of finding its text, gains about a sixth with 2 columns, which is near the noise.
+- Over half of JSON's time is within `serde_json`, which takes about eight calls for a value. Only another parser would close that gap.
+
 ## External tables
 A Hive Metastore and Glue take no condition and no idempotency key. A repeated `create_table` could bring back a table that was dropped since. So the request is noted in the log, sent once, and recognized by a token among
 the table's parameters. The price is `COMMIT_UNKNOWN` if an owner dies between its note and its request. `Writable` was not used: most of its methods are about Iceberg's metadata and files.

@@ -207,3 +207,8 @@ def test_a_large_file_with_quoted_line_ends_is_read_by_many_tasks(folders):
     result = folders.client.query(f"SELECT count(*), sum(n), sum(n * length(note)) FROM {table}")
     assert result.rows == [(len(rows), sum(n for n, _ in rows), sum(n * len(note) for n, note in rows))]
     assert folders.client.status(result.id)["stats"]["tasks_finished"] > 3
+
+
+def test_a_row_of_totals_is_refused_at_the_end_of_a_large_file_too(folders):
+    table = folders.table({"a.csv": "s,n\n" + f"{'x' * 1000},1\n" * 9000 + "Total,9000\n,\n"})
+    assert "a.csv: line 9002: it looks like a row of totals" in folders.failure(f"SELECT sum(n) FROM {table}")

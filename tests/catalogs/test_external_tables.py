@@ -1,10 +1,13 @@
 """Tables that SQL declares over files that are there, and the places that it may name. `root` is an admin."""
 
+import gzip
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
 import boto3
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness import Cluster, QueryFailed, wait_until
@@ -219,3 +222,27 @@ def test_a_request_whose_answer_is_lost_has_its_effect_once(place, statement):
     place.rows(create(folder.name, folder) if is_create else f"DROP TABLE g.db.{folder.name}")
     assert sum(map(is_it, place.gateway.seen)) == 1
     assert ((folder.name,) in place.rows("SHOW TABLES FROM g.db")) == is_create
+
+
+@pytest.mark.parametrize("listed_files", [1, 100], ids=["packed", "listed"])
+def test_each_partition_may_have_another_format(place, new_cluster, tmp_path, listed_files):
+    text, serde = "org.apache.hadoop.mapred.TextInputFormat", "org.apache.hadoop.hive.serde2."
+    parquet = "org.apache.hadoop.hive.ql.io.parquet."
+    formats = {
+        "csv": (text, f"{serde}OpenCSVSerde", "a.gz", gzip.compress(b'"1,2",b\n')),
+        "json": (text, f"{serde}JsonSerDe", "a", b'{"b": "b", "a": "1,2"}'),
+        "parquet": (f"{parquet}MapredParquetInputFormat", f"{parquet}serde.ParquetHiveSerDe", "a", b""),
+        "text": (text, f"{serde}lazy.LazySimpleSerDe", "a", b"1,2\1b"),
+    }
+    name, columns = f"mixed_{listed_files}", "a varchar, b varchar, k varchar"
+    place.rows(create(name, place.folder({"_": ""}), columns, "format = 'JSON', partitioned_by = ARRAY['k']"))
+    for key, (input_format, library, file, contents) in formats.items():
+        (folder := tmp_path / key).mkdir()
+        (folder / file).write_bytes(contents)
+        stored = {"Location": f"file://{folder}", "InputFormat": input_format}
+        partition = {"Values": [key], "StorageDescriptor": stored | {"SerdeInfo": {"SerializationLibrary": library}}}
+        place.glue.create_partition(DatabaseName="db", TableName=name, PartitionInput=partition)
+    pq.write_table(pa.table({"b": ["b"], "a": ["1,2"]}), tmp_path / "parquet/a")
+    settings = {"catalog": f"g=glue://us-east-1?endpoint={place.gateway.url}", "listed_files": listed_files}
+    client = new_cluster(None, coordinator=settings).start(1, 1).client()
+    assert sorted(client.query(f"TABLE g.db.{name}").rows) == [("1,2", "b", key) for key in formats]

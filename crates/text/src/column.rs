@@ -55,6 +55,8 @@ pub struct Record {
     pub keys: Vec<String>,
     /// The first position of each key.
     pub positions: HashMap<String, usize>,
+    /// For each position, whether a member has its key.
+    pub is_read: Vec<bool>,
     /// In the order of their positions.
     pub members: Vec<Member>,
     /// Whether all of it is read, so that a field which is not known would be missed.
@@ -104,7 +106,9 @@ impl Record {
             name: fields[position].name().clone(),
             column,
         };
-        Self { members: columns.into_iter().map(member).collect(), keys, positions, is_whole }
+        let (members, mut is_read) = (Vec::from_iter(columns.into_iter().map(member)), vec![false; keys.len()]);
+        members.iter().for_each(|member| is_read[member.key_position] = true);
+        Self { members, is_read, keys, positions, is_whole }
     }
 
     pub fn push_nulls(&mut self) {

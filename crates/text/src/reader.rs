@@ -230,7 +230,8 @@ impl RangeReader {
         let skipped = if gives_rows { self.header_lines.min(ends.len()) } else { ends.len() };
         self.header_lines = self.header_lines.saturating_sub(skipped);
         let start = skipped.checked_sub(1).map_or(0, |last| ends[last]);
-        let block = syntax::Block { text: &window.text[..length], start, ends: &ends[skipped..] };
+        let ends_file = window.is_last && length == window.text.len();
+        let block = syntax::Block { text: &window.text[..length], start, ends: &ends[skipped..], ends_file };
         let rows = if block.ends.is_empty() { 0 } else { syntax::decode(syntax, &block, &mut self.record)? };
         let arrays = self.record.finish().map_err(|error| Fault::new(0, error.to_string()))?;
         self.input.consume(length);

@@ -15,7 +15,6 @@ use crate::syntax::csv::{Row, check_row, for_each_row};
 
 const SEPARATORS: [u8; 4] = [b',', b';', b'\t', b'|'];
 const MOST_COLUMNS: usize = 10_000;
-const TOTALS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
 /// These stay text, but a row of them is no row of units.
 const MISSING: [&str; 9] = ["na", "n/a", "#n/a", "null", "none", "nan", "\\n", "-", "?"];
 const TITLE_REMEDY: &str = "the header must be the first line, so remove any title above it";
@@ -158,7 +157,6 @@ fn read(body: Window<'_>, mut dialect: CsvDialect) -> Result<Option<Found>, Faul
     if let [first, last] = data {
         observe(&mut others, last);
         refuse_second_header(first, &others, rows)?;
-        body.is_last.then(|| refuse_totals(last, &others)).transpose()?;
     }
     data.first().into_iter().for_each(|first| observe(&mut others, first));
     let columns = name_columns(header, others)?;
@@ -188,15 +186,6 @@ fn refuse_second_header(first: &Kept, others: &[Observed], rows: usize) -> Resul
             first.at,
             "it looks like a second header, or a row of units; keep one line of names, with no title above it",
         )),
-        false => Ok(()),
-    }
-}
-
-fn refuse_totals(last: &Kept, columns: &[Observed]) -> Result<(), Fault> {
-    let mut cells = last.cells.iter().filter(|cell| !cell.is_empty());
-    let is_total = cells.next().is_some_and(|label| TOTALS.contains(&label.to_lowercase().trim_end_matches(':')));
-    match is_total && fits(last, columns).any(|fits| fits == Some(true)) {
-        true => Err(Fault::new(last.at, "it looks like a row of totals, which a sum would count again; remove it")),
         false => Ok(()),
     }
 }

@@ -20,6 +20,9 @@ use crate::fault::{Fault, LineError, utf8};
 use crate::framing::{self, Window};
 use crate::reader::BYTE_ORDER_MARK;
 
+/// More than the longest record.
+const MOST_SAMPLED_BYTES: usize = 64 << 20;
+
 /// What a file's name says of its contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
@@ -71,6 +74,9 @@ impl Sample {
                 let ratio = (stored_bytes - source.unused_bytes()) as f64 / text.len() as f64;
                 let row_bytes = (rows > 0).then(|| ratio * text_bytes as f64 / rows as f64);
                 return Ok(Some(Self { syntax, compression, columns, row_bytes }));
+            }
+            if text_bytes > MOST_SAMPLED_BYTES {
+                return Err(Fault::new(0, "there is no row in the first 64 MiB").locate(&[], 0, 0));
             }
             text_bytes *= 2;
         }

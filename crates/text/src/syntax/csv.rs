@@ -14,6 +14,7 @@ use crate::values::exact;
 /// No UTF-8 text has this byte.
 const NO_QUOTE: u8 = 0xFF;
 const BUFFER_BYTES: usize = 32 << 10;
+const TOTALS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
 
 pub struct Row<'a> {
     /// The same bytes as in `fields`, but known to be UTF-8.
@@ -125,9 +126,25 @@ pub fn check_row(row: &Row<'_>, names: &[String]) -> Result<(), String> {
     Ok(())
 }
 
-pub fn decode(text: &str, dialect: &CsvDialect, record: &mut Record) -> Result<usize, Fault> {
+/// For the last row of a file. One of totals begins with such a word, and has a number.
+fn refuse_totals(row: &Row<'_>) -> Result<(), String> {
+    let mut cells = (0..row.width()).filter_map(|position| row.get(position)).filter(|cell| !cell.trim().is_empty());
+    let is_total =
+        cells.next().is_some_and(|label| TOTALS.contains(&label.trim().to_lowercase().trim_end_matches(':')));
+    match is_total && cells.any(|cell| cell.contains(|it: char| it.is_ascii_digit())) {
+        true => Err("it looks like a row of totals, which a sum would count again; remove it".into()),
+        false => Ok(()),
+    }
+}
+
+/// `ends_file` says that no text follows.
+pub fn decode(text: &str, ends_file: bool, dialect: &CsvDialect, record: &mut Record) -> Result<usize, Fault> {
     let (mut rows, mut buffer) = (0, String::new());
-    for_each_row(text, dialect, |_, row| {
+    let end_of_rows = text.trim_end_matches(['\r', '\n', ' ', char::from(dialect.separator)]).len();
+    for_each_row(text, dialect, |start, row| {
+        if ends_file && start + row.line.len() >= end_of_rows {
+            refuse_totals(row)?;
+        }
         check_row(row, &record.keys)?;
         for member in &mut record.members {
             let raw = row.raw(member.position);

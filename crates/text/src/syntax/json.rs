@@ -7,7 +7,7 @@ use std::fmt;
 use arrow::datatypes::DataType;
 use holdfast_tables::text::{HiveLines, OpenXOptions};
 use serde::Deserialize;
-use serde::de::{Deserializer as _, MapAccess, Visitor};
+use serde::de::{Deserializer as _, IgnoredAny, MapAccess, Visitor};
 use serde_json::Deserializer;
 use serde_json::value::RawValue;
 
@@ -47,9 +47,13 @@ fn malformed(error: &serde_json::Error) -> String {
     format!("it is not valid JSON: {}", message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause))
 }
 
-struct Entries<F>(F);
+/// `select` gives a key, or `None` if its value is only to be stepped over. That is quicker than finding its text.
+struct Entries<S, R> {
+    select: S,
+    read: R,
+}
 
-impl<'a, F: FnMut(Cow<'a, str>, &'a str)> Visitor<'a> for Entries<F> {
+impl<'a, K, S: FnMut(Cow<'a, str>) -> Option<K>, R: FnMut(K, &'a str)> Visitor<'a> for Entries<S, R> {
     type Value = ();
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -58,21 +62,28 @@ impl<'a, F: FnMut(Cow<'a, str>, &'a str)> Visitor<'a> for Entries<F> {
 
     #[inline]
     fn visit_map<A: MapAccess<'a>>(mut self, mut map: A) -> Result<(), A::Error> {
-        while let Some((Text(key), value)) = map.next_entry::<_, &RawValue>()? {
-            self.0(key, value.get());
+        while let Some(Text(key)) = map.next_key()? {
+            match (self.select)(key) {
+                Some(key) => (self.read)(key, map.next_value::<&RawValue>()?.get()),
+                None => _ = map.next_value::<IgnoredAny>()?,
+            }
         }
         Ok(())
     }
 }
 
 /// Gives each key and value of the object with which `json` begins to `read`. Nothing may follow it, if `is_all`.
-#[inline]
 pub fn for_each_entry<'a>(json: &'a str, is_all: bool, read: impl FnMut(Cow<'a, str>, &'a str)) -> Result<(), String> {
+    visit_object(json, is_all, Entries { select: Some, read })
+}
+
+#[inline]
+fn visit_object<'a>(json: &'a str, is_all: bool, visitor: impl Visitor<'a, Value = ()>) -> Result<(), String> {
     if !json.trim_ascii_start().starts_with('{') {
         return Err("it is not a JSON object".into());
     }
     let mut parser = Deserializer::from_str(json);
-    let outcome = parser.deserialize_map(Entries(read));
+    let outcome = parser.deserialize_map(visitor);
     outcome.and_then(|()| if is_all { parser.end() } else { Ok(()) }).map_err(|error| malformed(&error))
 }
 
@@ -148,29 +159,32 @@ fn by_key<'a>(record: &Record, json: &'a str, rules: Rules<'_>, found: &mut Foun
     let (mut next, mut fault) = (0, None);
     found.resize(record.keys.len(), None);
     let (is_exact, has_distinct_keys) = (matches!(rules, Rules::Exact), record.keys.len() == record.positions.len());
-    for_each_entry(json, is_exact, |key, value| {
+    let select = |key: Cow<'a, str>| {
         // Most files have their keys in one order.
         let is_next = has_distinct_keys && record.keys.get(next).is_some_and(|expected| *expected == key);
         let known = is_next.then_some(next).or_else(|| record.positions.get(&*key).copied());
-        match (known.or_else(|| alike(record, &key, rules)), rules) {
-            (Some(position), _) => {
-                if found[position].replace(value).is_some() && is_exact {
-                    fault = Some("an object has one key twice");
-                }
-                next = position + 1;
+        let Some(position) = known.or_else(|| alike(record, &key, rules)) else { return Some(Err(key)) };
+        next = position + 1;
+        record.is_read[position].then_some(Ok(position))
+    };
+    let read = |key: Result<usize, Cow<'a, str>>, value| match (key, rules) {
+        (Ok(position), _) => {
+            if found[position].replace(value).is_some() && is_exact {
+                fault = Some("an object has one key twice");
             }
-            (None, Rules::Exact) if record.is_whole && value != "null" => {
-                fault = Some(
-                    "it has a key that the sample of the table's first rows lacks; select fewer columns or fields, move its row up, or declare the table's columns",
-                );
-            }
-            (None, Rules::OpenX(_, options)) if options.has_dots_in_keys => {
-                let plain = if options.any_case { key.to_lowercase() } else { key.into_owned() }.replace('.', "_");
-                record.positions.get(&plain).into_iter().for_each(|position| _ = found[*position].get_or_insert(value));
-            }
-            (None, _) => {}
         }
-    })?;
+        (Err(_), Rules::Exact) if record.is_whole && value != "null" => {
+            fault = Some(
+                "it has a key that the sample of the table's first rows lacks; select fewer columns or fields, move its row up, or declare the table's columns",
+            );
+        }
+        (Err(key), Rules::OpenX(_, options)) if options.has_dots_in_keys => {
+            let plain = if options.any_case { key.to_lowercase() } else { key.into_owned() }.replace('.', "_");
+            record.positions.get(&plain).into_iter().for_each(|position| _ = found[*position].get_or_insert(value));
+        }
+        (Err(_), _) => {}
+    };
+    visit_object(json, is_exact, Entries { select, read })?;
     fault.map_or(Ok(()), |fault| Err(fault.into()))
 }
 

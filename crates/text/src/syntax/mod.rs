@@ -20,6 +20,7 @@ pub struct Block<'a> {
     /// Of the first record.
     pub start: usize,
     pub ends: &'a [usize],
+    pub ends_file: bool,
 }
 
 impl Block<'_> {
@@ -41,7 +42,7 @@ impl Block<'_> {
 /// Adds the block's rows to `record`, and says how many they are.
 pub fn decode(syntax: &Syntax, block: &Block<'_>, record: &mut Record) -> Result<usize, Fault> {
     let lines = match syntax {
-        Syntax::Csv(dialect) => return csv::decode(utf8(block.text)?, dialect, record),
+        Syntax::Csv(dialect) => return csv::decode(utf8(block.text)?, block.ends_file, dialect, record),
         Syntax::JsonLines | Syntax::JsonDocument => {
             let mut rows = 0;
             json::for_each_object(utf8(block.text)?, *syntax == Syntax::JsonDocument, |object| {
