@@ -301,7 +301,9 @@ impl Worker {
                 _ => continue,
             };
             if !self.saver.uploading.contains_key(&(query.clone(), id)) {
-                backlog.push((Reverse(reason), held.worth(), query.clone(), id));
+                // At the cap, each query waits for its own uploads, so the oldest goes first and none waits for ever.
+                let waited = (near_cap && reason == Reason::WriteBehind).then_some(age);
+                backlog.push((Reverse(reason), (waited, held.worth()), query.clone(), id));
             }
         }
         backlog.sort_unstable();
