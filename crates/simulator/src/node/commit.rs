@@ -411,21 +411,25 @@ fn describe(problem: Problem) -> QueryError {
     QueryError::new(code, format!("{problem:?}"))
 }
 
+/// The one page with which a write answers.
+fn row_count(epoch: Epoch) -> Segment {
+    let (task, attempt) = (TaskId { stage: StageId(u32::MAX), index: 0 }, Attempt { epoch, number: 0 });
+    let one_page = (0..).find(|value| data::page_count(*value) == 1).map(|value: u64| codec::encode(&value));
+    Segment { output: AttemptId { task, attempt }, pages: 1, rows: 1, inline: one_page }
+}
+
 /// Puts the end of a try in the scheduler's terms.
 fn report(turn: Turn, outcome: std::result::Result<Settled, Unsettled>) -> CommitOutcome {
     match outcome {
         Ok(Settled { verdict: Verdict::Refused(error), is_certain }) => {
             CommitOutcome::Settled { result: Err(error), withdrawn: is_certain }
         }
-        Ok(_) => {
-            let (task, attempt) =
-                (TaskId { stage: StageId(u32::MAX), index: 0 }, Attempt { epoch: turn.epoch, number: 0 });
-            let one_page = (0..).find(|value| data::page_count(*value) == 1).map(|value: u64| codec::encode(&value));
-            let count = Segment { output: AttemptId { task, attempt }, pages: 1, rows: 1, inline: one_page };
-            CommitOutcome::Settled { result: Ok(count), withdrawn: false }
-        }
+        Ok(_) => CommitOutcome::Settled { result: Ok(row_count(turn.epoch)), withdrawn: false },
         Err(Unsettled::NotSent(error)) => CommitOutcome::NotSent(error),
         Err(Unsettled::NeverSent(error)) => CommitOutcome::NeverSent(error),
         Err(Unsettled::InDoubt(error)) => CommitOutcome::Unknown(error),
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,6 +1,6 @@
 //! What other engines do to a catalog while a write is committing to it, and afterwards.
 
-use holdfast_commit::{Change, Kind};
+use holdfast_commit::{Change, Kind, Place};
 
 use super::{Catalog, Entry, MEANT, OWN_SNAPSHOT, SCHEMA, place};
 use crate::random::Random;
@@ -14,6 +14,16 @@ impl Catalog {
         if let Some(table) = self.relations.get_mut(&self.statement.home) {
             table.add_snapshot(id, random.chance(0.5).then(|| id.to_string()));
         }
+    }
+
+    /// Returns whether there was anything to rename.
+    pub fn rename_as_rival(&mut self, from: &Place, to: Place) -> bool {
+        let Some(entry) = self.relations.remove(from) else { return false };
+        let is_asked_for = matches!(&self.statement.change, Change::Rename { to: asked, .. } if *asked == to);
+        self.truth.was_matched |= is_asked_for && entry.uuid == MEANT;
+        self.truth.was_moved |= entry.uuid == MEANT;
+        self.relations.insert(to, entry);
+        true
     }
 
     /// Takes one step that can hide a receipt or get in the statement's way.
@@ -50,11 +60,9 @@ impl Catalog {
                 }
             }
             1 | 2 if self.check_free(&to).is_ok() => {
-                let Some(entry) = self.relations.remove(&from) else { return };
-                let is_asked_for = matches!(&self.statement.change, Change::Rename { to: asked, .. } if *asked == to);
-                self.truth.was_matched |= is_asked_for && entry.uuid == MEANT;
-                self.truth.was_moved |= entry.uuid == MEANT;
-                self.relations.insert(to, entry);
+                if !self.rename_as_rival(&from, to) {
+                    return;
+                }
             }
             3 | 4 if self.check_free(&to).is_ok() => {
                 let uuid = self.next_serial().to_string();
