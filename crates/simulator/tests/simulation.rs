@@ -219,17 +219,17 @@ fn each_rule_for_writes_is_missed_when_it_is_switched_off() {
     }
 }
 
+/// Few seeds would catch `Lifetime` and `Once`, so `node/commit/tests.rs` tells their story.
 #[cfg(feature = "sabotage")]
 #[test]
 fn each_rule_of_the_commit_is_missed_when_it_is_switched_off() {
-    use holdfast_commit::Sabotage::{Fence, Gap, Lifetime, Log, Once, Receipt, Refusal, Restore, Vanished};
+    use holdfast_commit::Sabotage::{Fence, Gap, Log, Receipt, Refusal, Restore, Vanished};
     use holdfast_simulator::check::Promise::ExactlyOnce;
 
-    for sabotage in [Receipt, Fence, Gap, Refusal, Restore, Vanished, Once, Log, Lifetime] {
+    for sabotage in [Receipt, Fence, Gap, Refusal, Restore, Vanished, Log] {
         let restores = sabotage == Restore;
         let options = Options { writes: true, restores, commit_sabotage: Some(sabotage), ..Options::default() };
-        // A key must expire while its request is both made and unanswered, which is rare.
-        let summary = fuzz::run_seeds(0..if sabotage == Lifetime { 4000 } else { 1000 }, options);
+        let summary = fuzz::run_seeds(0..1000, options);
         let caught = summary.violations.iter().filter(|(_, violation)| violation.promise == ExactlyOnce).count();
         println!("{sabotage:?}: {caught} of {} seeds break ExactlyOnce", summary.seeds);
         assert!(caught > 0);
@@ -321,20 +321,28 @@ fn each_safety_rule_is_missed_when_it_is_switched_off() {
 #[cfg(feature = "sabotage")]
 #[test]
 fn each_rule_for_coinciding_faults_is_missed_when_it_is_switched_off() {
-    use holdfast_scheduler::Sabotage::{Bundle, Orphans, Release, Search, Waiting};
-    use holdfast_simulator::check::Promise::{BoundedRework, SafeDeletion, SlotsComeFree};
+    use holdfast_scheduler::Sabotage::{Bundle, Orphans, Search, Waiting};
+    use holdfast_simulator::check::Promise::{BoundedRework, SlotsComeFree};
 
-    for (sabotage, promise) in [
-        (Orphans, SlotsComeFree),
-        (Search, BoundedRework),
-        (Waiting, BoundedRework),
-        (Release, SafeDeletion),
-        (Bundle, BoundedRework),
-    ] {
+    for (sabotage, promise) in
+        [(Orphans, SlotsComeFree), (Search, BoundedRework), (Waiting, BoundedRework), (Bundle, BoundedRework)]
+    {
         let options = Options { mix: Mix::Coinciding, sabotage: Some(sabotage), ..Options::default() };
         let summary = fuzz::run_seeds(0..2000, options);
         let caught = summary.violations.iter().filter(|(_, violation)| violation.promise == promise).count();
         println!("{sabotage:?}: {caught} of {} seeds break {promise:?}", summary.seeds);
         assert!(caught > 0);
+    }
+}
+
+/// Few seeds would catch it.
+#[cfg(feature = "sabotage")]
+#[test]
+fn an_early_release_is_caught() {
+    for seed in 0..5 {
+        let variables = [("other".to_owned(), "sabotage=release".to_owned())].into();
+        let failure =
+            script::play(include_str!("../scenarios/inputs-outlast-their-readers.txt"), seed, variables).err();
+        assert!(failure.is_some_and(|it| it.to_string().contains("SafeDeletion")), "seed {seed}");
     }
 }

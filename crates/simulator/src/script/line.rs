@@ -70,7 +70,7 @@ macro_rules! as_rust_parses_it {
     };
 }
 
-as_rust_parses_it!(String, bool, u32, usize, f64);
+as_rust_parses_it!(holdfast_scheduler::Sabotage, String, bool, u32, usize, f64);
 
 macro_rules! by_name {
     ($type:ty { $($name:literal => $value:expr),* $(,)? }) => {

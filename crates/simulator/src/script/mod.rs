@@ -279,6 +279,8 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("inventory-part", &mut settings.worker.inventory_part_bytes)?;
     line.update("scan-limit", &mut settings.scan_limit)?;
     line.update("memory-limit", &mut settings.memory_limit)?;
+    settings.owner.sabotage = line.optional("sabotage")?.or(settings.owner.sabotage);
+    settings.worker.sabotage = settings.owner.sabotage;
     settings.unread_bytes = line.optional("unread")?.or(settings.unread_bytes);
     settings.execution_limit = line.optional("execution-limit")?.or(settings.execution_limit);
     settings.queries_at_once = line.optional("queries-at-once")?.or(settings.queries_at_once);

@@ -47,7 +47,9 @@ fn try_once(catalog: &mut Catalog, mut note: Note, sabotage: Option<Sabotage>, d
 /// keys. Returns how often the statement has taken effect once a successor has tried.
 fn effects_of_a_rename_that_was_undone(keys: Option<Keys>, sabotage: Option<Sabotage>) -> usize {
     let mut catalog = Catalog::default();
-    let Statement { home, change: Change::Snapshot { uuid, .. }, .. } = catalog.statement.clone() else { unreachable!() };
+    let Statement { home, change: Change::Snapshot { uuid, .. }, .. } = catalog.statement.clone() else {
+        unreachable!()
+    };
     let to = Place { name: "u".into(), ..home.clone() };
     catalog.statement.change = Change::Rename { kind: Kind::Table, uuid, to: to.clone() };
     catalog.keys = keys;
