@@ -37,6 +37,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [How many workers to ask for, and what a query costs](wanted-workers.md)
 - [A drain sends its data to the store, not to peers](drain-target.md)
 - [Saving an output is cheap. Reading it back in slices is not](restoring.md)
+- [One exchange for each stage, and repairs that end before the next loss](exchange.md)
 - [A replacement should not be slow](cold-workers.md)
 - [Borrowing a cache miss from another worker](borrowing.md)
 - [A "not found" that was out of date](stale-not-found.md)

@@ -7,6 +7,6 @@ Kind: promise. State: fixed.
 
 **Cause.** Such an attempt's failure was judged like any other.
 
-**Fix.** The first failure in a stage that may be running ahead of need ends all such work for the query, and does not count. A task that is really needed runs again, and is judged then.
+**Fix.** Spare outputs are [no longer made ahead of need](../exchange.md#what-each-old-rule-gains).
 
 **Test.** `crates/simulator/scenarios/spare-without-its-file.txt`
