@@ -136,6 +136,7 @@ ingress:
     haproxy.org/backend-config-snippet: |
       timeout connect 300ms
       timeout check 400ms
+      option http-buffer-request
       option redispatch 1
       retry-on conn-failure empty-response
       http-request disable-l7-retry unless { method GET HEAD DELETE } { path_beg /v1/ /oauth2/token/ } || { method POST } { path /v1/statement }

@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -55,6 +56,17 @@ def test_a_client_reads_on_when_a_coordinator_goes_silent_under_its_request(
     tpch_oracle.check(SQL, [tuple(row) for row in rows])
 
 
+class LateBody:
+    """One byte, which reaches the balancer well after its request's head."""
+
+    def __len__(self) -> int:
+        return 1
+
+    def __iter__(self):
+        time.sleep(0.1)
+        yield b"x"
+
+
 def test_only_requests_that_are_safe_to_repeat_are_repeated(tmp_path):
     safe = ["GET /v1/queries/q/pages/0", "DELETE /v1/queries/q", "POST /v1/statement", "GET /v1/statement/q/start"]
     unsafe = ["PUT /v1/queries/q", "POST /v1/notice", "GET /oauth2/callback"]
@@ -66,7 +78,8 @@ def test_only_requests_that_are_safe_to_repeat_are_repeated(tmp_path):
                 """The client's status, and how often a coordinator has got the request."""
                 (method, path), before = request.split(), len(coordinators.seen)
                 coordinators.on(f"^{request} ", lambda _: first_answer)
-                status = requests.request(method, balancer.url + path, data="x" * (method[0] == "P")).status_code
+                body = LateBody() if method in ("POST", "PUT") else None
+                status = requests.request(method, balancer.url + path, data=body).status_code
                 return status, sum(str(it).startswith(f"{request} ") for it in coordinators.seen[before:])
 
             assert [fate(request, None) for request in safe] == [(200, 2)] * len(safe)
