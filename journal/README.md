@@ -146,6 +146,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Long queries run in the background](background.md)
 - [Exports: a coordinator's memory should not follow the result's size](exports.md)
 - [Tasks go to workers by their measured speed](measured-speeds.md)
+- [One predicted end for each attempt, and one rule that races it](one-rule-for-late-work.md)
 - [Ordinary scans did many times the work that was needed](scan-cliffs.md)
 - [The cliffs of scalar functions](scalar-function-cliffs.md)
 - [Cliffs that were the plan's](cliffs-of-plans.md)

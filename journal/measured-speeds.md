@@ -17,6 +17,8 @@ The simulator had hidden it. Its only uneven scenario had one slow worker among 
 its bytes at its start unless the store was short of bandwidth. It now has that progress, slow cores, `large-fleet` and `fuzz --uneven`.
 
 ## The rule
+[One rule for late work](one-rule-for-late-work.md) has since taken this in.
+
 `scheduler/src/owner/query/speeds.rs` measures, from the reports that workers already send, what each link and each worker's cores deliver for each
 second in which they are waited for. From that it predicts when each attempt ends, and when a new one would end on any worker.
 `stealing.rs` moves a task to the worker that would end it first, if that is 1.5 times sooner. The first attempt is taken back if it is under half done,
