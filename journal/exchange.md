@@ -46,9 +46,9 @@ So on 64 workers hardly any rule about restores matters. Most are there so that 
 | change | before | after |
 |---|---|---|
 | A drain leaves its link to readers for as long as they read. Only what is dear to make, or asked for, goes at full speed. | wide, 64: 79.2; on 16: 80.9 | **59.0**; 78.5 |
-| The window of restores grows while they take under a second. What a running attempt waits for goes first. They begin early by their bytes and their rate. | long, 16: 282; on a slow store: 744 (539 to 1,169) | 285; **about 500** (442 to 609) |
-| Of that, the order alone | 292; 556 | 285; 497 |
-| Of that, the earlier start alone | 286; 528 | 286; 529 |
+| The window of restores grows while they take under a second. What a running attempt waits for goes first. They begin early by their bytes and their rate. | long, 16: 282; on a slow store: 778 (539 to 1,169) | 285; **522** (469 to 609) |
+| The order alone, in a draft | 292; 556 | 285; 497 |
+| The earlier start alone, in a draft | 286; 528 | 286; 529 |
 | A lost task stays whole if its pieces would make over 2,048 reads at the store | `lone-rebuild-from-the-store.txt`: 34,011 requests, 83 s | **3,111**, 69.5 s |
 | Background saves give way only while the worker is being read | `saves-go-on-while-readers-wait.txt`: 1 output of 7 saved | 7 |
 
