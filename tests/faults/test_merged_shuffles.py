@@ -58,24 +58,25 @@ def a_merger(cluster: Cluster) -> Node:
     return wait_until(find, "a worker to merge the shuffle")
 
 
-def merged_replies(profile) -> int:
-    return sum(stage["optimizations"].get("merged_shuffle", 0) for stage in profile.stages)
-
-
 def test_readers_ask_a_few_mergers_unless_that_is_disabled_and_no_copy_is_left(start, expected):
     cluster = start(worker={"bandwidth": "1GB"}, suspect_after_ms=9000)
     client = cluster.client()
 
-    result = client.query(REPEATABLE, reuse=False)
+    def run(**options) -> tuple[float, int]:
+        """Returns the requests between workers, and the replies of mergers that the profile counts."""
+        before = sum(it.metric("served_requests_total") for it in cluster.workers)
+        result = client.query(REPEATABLE, reuse=False, **options)
+        assert result.rows == expected[REPEATABLE]
+        requests = sum(it.metric("served_requests_total") for it in cluster.workers) - before
+        stages = client.profile(result.id).stages
+        return requests, sum(stage["optimizations"].get("merged_shuffle", 0) for stage in stages)
 
-    assert result.rows == expected[REPEATABLE]
-    profile = client.profile(result.id)
-    readers = profile.stages[1]["tasks"]
-    assert readers <= merged_replies(profile) < readers * WORKERS / 2
+    merged_requests, replies = run()
     wait_until(lambda: not any(it.metric("held_memory_bytes") for it in cluster.workers), "the copies to go")
+    direct_requests, none = run(disabled_optimizations="merged_shuffle")
 
-    result = client.query(REPEATABLE, reuse=False, disabled_optimizations="merged_shuffle")
-    assert result.rows == expected[REPEATABLE] and merged_replies(client.profile(result.id)) == 0
+    # About a third, if no merger is ever late.
+    assert merged_requests < direct_requests and replies > 0 and none == 0
 
 
 def test_a_lost_merger_has_only_its_own_outputs_made_again(start, expected):

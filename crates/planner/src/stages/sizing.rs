@@ -18,12 +18,8 @@ const ASSUMED_SLOTS: u32 = 8;
 /// In a larger fleet most slots are busy with other queries, and do not wait for this one's broadcast.
 pub(super) const SLOTS_THAT_COUNT: u64 = 64;
 
-/// Up to this many slots, a stage's requests to other workers cost too little to count.
+/// Up to this many tasks, a stage's requests to other workers cost too little to count. Beyond, a shuffle is merged.
 const FREE_WIDTH: u64 = 32;
-
-/// The readers of a merged shuffle make about 2·n·√n requests on n slots. They may make this many for each of the smallest
-/// tasks that its bytes would fill, which adds about a tenth to its CPU time (journal/merged-shuffles.md).
-const REQUESTS_PER_LEAST_TASK: u64 = 4;
 
 /// A scan with enough data gives each slot this many tasks, so that a fast worker can take more than a slow one.
 const SCAN_ROUNDS: u64 = 4;
@@ -52,6 +48,11 @@ pub(super) fn guessed_pairs(left_rows: f64, right_rows: f64) -> f64 {
 
 pub(super) fn guessed_bytes(node: &Node, rows: f64) -> u64 {
     ((rows * f64::from(node.row_bytes)) as u64).min(MOST_GUESSED_BYTES)
+}
+
+/// `fit` is how many of the smallest tasks the data would fill.
+fn square_root_width(fit: u64) -> u64 {
+    fit.min(fit.saturating_mul(FREE_WIDTH).isqrt())
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -201,13 +202,13 @@ impl Sizing {
         (needed <= most).then(|| self.scan_tasks(stored_bytes, extents).max(in_rounds).min(most))
     }
 
-    /// Whether hashing so many values gives tasks of about equal size.
-    pub fn spreads_well(self, values: u64) -> bool {
-        values >= 32 * self.slots
+    /// Whether hashing so many values gives tasks of about equal size, in a shuffle of at most `bytes`.
+    pub fn spreads_well(self, values: u64, bytes: u64) -> bool {
+        values >= 32 * self.slots.min(self.slots_to_read(bytes).max(FREE_WIDTH))
     }
 
     pub fn read_tasks(self, bytes: u64) -> u64 {
-        let tasks = self.tasks(bytes, self.small_bytes() / 2, self.partition_bytes);
+        let tasks = self.tasks_for_slots(self.slots_to_read(bytes), bytes, self.partition_bytes);
         tasks.min(tasks.saturating_mul(WIDE).isqrt())
     }
 
@@ -221,23 +222,32 @@ impl Sizing {
         self.tasks(bytes, self.partition_bytes.saturating_mul(2), self.partition_bytes.saturating_mul(16))
     }
 
-    /// One task for each slot that the work is worth, and more if one would be over `most` bytes: in whole rounds, if they
-    /// are more than the fleet runs at once.
-    fn tasks(self, bytes: u64, least: u64, most: u64) -> u64 {
+    /// One task for each of the `wanted` slots that the fleet has, and more if one would be over `most` bytes: in whole
+    /// rounds, if they are more than the fleet runs at once.
+    fn tasks_for_slots(self, wanted: u64, bytes: u64, most: u64) -> u64 {
         match bytes.div_ceil(most) {
             needed if needed > self.slots => needed.next_multiple_of(self.slots),
-            needed => self.slots_worth(bytes / least.max(1)).max(needed),
+            needed => wanted.min(self.slots).max(needed).max(1),
         }
     }
 
-    /// How many slots a stage should have, if its data would fill `fit` of the smallest tasks.
+    /// As many as give each `least` to `most` bytes. Beyond `FREE_WIDTH` they grow as the square root of the data.
+    fn tasks(self, bytes: u64, least: u64, most: u64) -> u64 {
+        self.tasks_for_slots(square_root_width(bytes / least.max(1)), bytes, most)
+    }
+
+    /// How many slots the work of reading a shuffle is worth, since each further one adds requests.
     ///
-    /// Each further slot adds requests to the shuffles before and after the stage. Read directly they grow as the square of the
-    /// slots, and merged as the power 1.5. The stage gets as many slots as keep either in proportion to its work.
-    fn slots_worth(self, fit: u64) -> u64 {
-        let direct = fit.saturating_mul(FREE_WIDTH).isqrt();
-        let merged = (fit as f64 * REQUESTS_PER_LEAST_TASK as f64 / 2.0).powf(2.0 / 3.0) as u64;
-        direct.max(merged).min(fit).clamp(1, self.slots)
+    /// Merged, n readers and h holders make about 2·n·√h requests. The stage gets as many slots as make two for each of the
+    /// smallest tasks that its bytes would fill, which adds about a tenth to its CPU time (journal/merged-shuffles.md).
+    fn slots_to_read(self, bytes: u64) -> u64 {
+        let fit = bytes / (self.small_bytes() / 2).max(1);
+        if self.workers <= FREE_WIDTH {
+            return square_root_width(fit);
+        }
+        // The holders are about as many as the readers, or else the whole fleet.
+        let slots = ((fit as f64).cbrt().powi(2).round() as u64).max(fit / self.workers.isqrt());
+        slots.max(fit.min(FREE_WIDTH))
     }
 
     /// A power of two, so that the partitions of any two shuffles nest. More than the tasks that will read them, so
@@ -344,7 +354,7 @@ mod tests {
             let fleet = Fleet { workers: slots, slots, slot_memory_bytes: 4 << 30, ..Fleet::default() };
             Sizing::new(&PlannerSettings::default(), fleet).read_tasks(bytes)
         };
-        assert_eq!([1024, 2500].map(|slots| tasks(slots, 64 << 30)), [1024, 2500]);
-        assert_eq!([400, 2500, 10_000].map(|slots| tasks(slots, 512 << 20)), [128; 3]);
+        assert_eq!([2048, 2500].map(|slots| tasks(slots, 128 << 30)), [2048, 2500]);
+        assert_eq!([400, 2500, 10_000].map(|slots| tasks(slots, 512 << 20)), [64; 3]);
     }
 }

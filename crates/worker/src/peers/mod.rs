@@ -30,19 +30,33 @@ const RELAY_PATH: &str = "/internal/relay";
 const CAPPED_STEP_BYTES: usize = 32 << 10;
 
 pub fn routes(fetcher: Arc<Fetcher>, sending: Throttle, metrics: &Metrics) -> Router {
-    let (outputs, served, paced_by) = (fetcher.outputs.clone(), metrics.served_bytes.clone(), sending.clone());
-    let serve = async move |_: Peer, request: Bytes| {
-        respond(holdfast_shuffle::serve(&outputs, &request).await, &served, paced_by)
+    let replies = |bytes: &Counter| Replies {
+        requests: metrics.served_requests.clone(),
+        bytes: bytes.clone(),
+        sending: sending.clone(),
     };
-    let relayed = metrics.relayed_bytes.clone();
-    let relay = async move |_: Peer, request: Bytes| respond(fetcher.serve_as_relay(&request).await, &relayed, sending);
+    let (outputs, own, relayed) =
+        (fetcher.outputs.clone(), replies(&metrics.served_bytes), replies(&metrics.relayed_bytes));
+    let serve = async move |_: Peer, request: Bytes| own.send(holdfast_shuffle::serve(&outputs, &request).await);
+    let relay = async move |_: Peer, request: Bytes| relayed.send(fetcher.serve_as_relay(&request).await);
     Router::new().route(PATH, post(serve)).route(RELAY_PATH, post(relay))
 }
 
-fn respond(reply: Result<Vec<Bytes>, DecodeError>, sent: &Counter, sending: Throttle) -> Result<Response, ApiError> {
-    let chunks = reply.map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
-    sent.inc_by(chunks.iter().map(|chunk| chunk.len() as u64).sum());
-    Ok(paced(chunks, sending))
+/// Counts and paces the replies of one route.
+#[derive(Clone)]
+struct Replies {
+    requests: Counter,
+    bytes: Counter,
+    sending: Throttle,
+}
+
+impl Replies {
+    fn send(self, reply: Result<Vec<Bytes>, DecodeError>) -> Result<Response, ApiError> {
+        let chunks = reply.map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
+        self.requests.inc();
+        self.bytes.inc_by(chunks.iter().map(|chunk| chunk.len() as u64).sum());
+        Ok(paced(chunks, self.sending))
+    }
 }
 
 fn paced(mut chunks: Vec<Bytes>, sending: Throttle) -> Response {

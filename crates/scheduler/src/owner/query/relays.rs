@@ -26,6 +26,8 @@ pub(super) const SERVED_BYTES: u64 = 8 << 20;
 /// The CPU time of a request, as bytes of rows.
 const REQUEST_BYTES: u64 = 128 << 10;
 const LEAST_CHILDREN: u64 = 3;
+/// A worker whose link has less than this part of the usual speed would hold up all who read through it.
+const LEAST_LINK_SPEED: f64 = 0.3;
 
 /// By the stage that is broadcast.
 pub(super) type Trees = BTreeMap<StageId, Tree>;
@@ -100,7 +102,9 @@ impl Query {
 /// `None` for a worker that others should not be made to depend on.
 pub(super) fn as_relay(fleet: &Fleet, id: NodeId) -> Option<Holder> {
     let info = fleet.info(id).filter(|_| fleet.is_active(id) && fleet.sickness(id).is_none())?;
-    Some(Holder { id, url: info.url.clone(), zone: info.zone.clone() })
+    let speed = fleet.speed(id);
+    let is_quick = speed.sending.min(speed.receiving) >= LEAST_LINK_SPEED;
+    is_quick.then(|| Holder { id, url: info.url.clone(), zone: info.zone.clone() })
 }
 
 #[cfg(test)]
