@@ -15,6 +15,7 @@ pub struct Analysis {
     mentions: Vec<u32>,
     local: Vec<bool>,
     scanned: Vec<Size>,
+    fact_rows: Vec<u64>,
     shares_of_keys: Vec<f64>,
     volatile: Vec<bool>,
     computed_once: Vec<bool>,
@@ -48,6 +49,15 @@ impl Analysis {
         }
 
         let scanned = scanned_sizes(graph, sizing, covered);
+        let mut fact_rows: Vec<u64> = Vec::with_capacity(graph.nodes.len());
+        for (node, scanned) in graph.nodes.iter().zip(&scanned) {
+            let inputs = node.inputs.iter().map(|input| fact_rows[*input]);
+            fact_rows.push(match node.kind {
+                Kind::Scan(_) => scanned.rows,
+                Kind::Union => inputs.fold(0, u64::saturating_add),
+                _ => inputs.max().unwrap_or(0),
+            });
+        }
         let mut shares: Vec<bool> = Vec::with_capacity(graph.nodes.len());
         for node in &graph.nodes {
             shares.push(node.children().any(|child| mentions[child] > 1 || shares[child]));
@@ -84,7 +94,7 @@ impl Analysis {
             computed_once.push(mentions[index] > 1 && is_dear && !in_each_round[index]);
             operators.push(written_out);
         }
-        Self { local, scanned, shares_of_keys, mentions, volatile, computed_once }
+        Self { local, scanned, fact_rows, shares_of_keys, mentions, volatile, computed_once }
     }
 
     /// Whether several operators read the node. It then gets a stage, so that all see one execution of it.
@@ -105,6 +115,11 @@ impl Analysis {
     /// What the node and all beneath it read of their tables, before any filter.
     pub(super) fn scanned(&self, index: NodeIndex) -> Size {
         self.scanned[index]
+    }
+
+    /// A guess at the node's most rows: those of the largest table beneath it, as joins on a key add none.
+    pub(super) fn fact_rows(&self, index: NodeIndex) -> u64 {
+        self.fact_rows[index]
     }
 
     /// A guess at the share of another table's rows that would match one of the node's.

@@ -106,7 +106,7 @@ impl Walk<'_> {
             Kind::Partial(..) | Kind::PartialTopN(_) => self.narrow(node.inputs[0], &beneath, false),
             Kind::Grouped { keys: own, .. } if own.len() > beneath.len() => {
                 let values = keys.iter().filter_map(|key| self.most_values(index, *key)).max();
-                let bytes = self.bytes(index, self.analysis.scanned(index).rows as f64);
+                let bytes = self.bytes(index, self.analysis.fact_rows(index) as f64);
                 if values.is_some_and(|values| self.sizing.spreads_well(values, bytes))
                     && Optimization::NarrowedShuffle.is_enabled()
                 {
