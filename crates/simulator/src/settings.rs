@@ -20,7 +20,6 @@ pub struct Settings {
     pub hostile_catalogs: bool,
     /// Whether some takeovers of a commit follow a restore of the ledger that nobody has declared.
     pub restores: bool,
-    pub push: bool,
     pub commit_sabotage: Option<holdfast_commit::Sabotage>,
     /// How far a result may get ahead of its reader.
     pub unread_bytes: Option<u64>,
@@ -90,7 +89,6 @@ impl Default for Settings {
             writes: false,
             hostile_catalogs: false,
             restores: false,
-            push: false,
             commit_sabotage: None,
             unread_bytes: Some(1 << 30),
             execution_limit: None,

@@ -271,7 +271,6 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("task-overhead", &mut settings.task_overhead)?;
     line.update("recovery-bandwidth", &mut settings.owner.recovery_bytes_per_s)?;
     line.update("merge-above", &mut settings.owner.merge_above_holders)?;
-    line.update("push", &mut settings.push)?;
     line.update("restore-for", &mut settings.owner.restore_for_readers)?;
     line.update("overlap-after", &mut settings.owner.overlap_after)?;
     line.update("long-after", &mut settings.owner.long_after)?;

@@ -121,19 +121,9 @@ impl World {
             }
             self.holds(turn.query, holder, want.output).then_some(())?;
             let partitions = if is_shared { &range.partitions } else { &want.partitions };
-            let bytes = self.bytes_of(turn, want.output, partitions.len());
-            self.measures.shuffled_bytes += if self.settings.push { bytes } else { 0 };
-            let sent = if self.settings.push { self.now } else { self.send(holder, merger, bytes) };
+            let sent = self.send(holder, merger, self.bytes_of(turn, want.output, partitions.len()));
             let is_new = !is_shared || block.asked.insert(holder);
             let asked = if is_new { self.request(merger, holder) } else { self.now };
-            // Prototype: producers push. The first hop is taken to be over when the output is reported, which flatters it.
-            // Each output goes by itself, so a holder's further outputs cost requests too.
-            if self.settings.push {
-                if !is_new {
-                    self.request(merger, holder);
-                }
-                return Some((self.now, range.partition_reads));
-            }
             Some((sent.max(asked) + self.settings.network_delay * 2, range.partition_reads))
         });
         if let Some((arrived, reads)) = copy {
