@@ -12,6 +12,7 @@ mod ids;
 mod job;
 pub mod keys;
 mod limits;
+mod locations_codec;
 mod lock;
 mod log;
 mod message;

@@ -258,6 +258,7 @@ pub enum ToWorker {
     Locations {
         query: QueryId,
         epoch: Epoch,
+        #[serde(with = "crate::locations_codec")]
         locations: Arc<ShuffleLocations>,
     },
     /// Stop these attempts, or drop their outputs.

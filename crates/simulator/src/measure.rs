@@ -93,6 +93,9 @@ impl Measures {
 pub fn wire_bytes(order: &ToWorker) -> u64 {
     let payload = match order {
         ToWorker::Launch { .. } => 4000,
+        ToWorker::Locations { locations, .. } if locations.is_long() => {
+            locations.outputs.len() * 6 + locations.holders.len() * 16
+        }
         ToWorker::Locations { locations, .. } => locations.outputs.len() * 12 + locations.holders.len() * 32,
         ToWorker::AskInventory { queries, .. } => queries.len() * 40,
         _ => 0,

@@ -8,9 +8,6 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use holdfast_protocol::{Envelope, ShuffleLocations, ToWorker, codec};
 
-/// A shorter list is not worth remembering.
-const SHARED_FROM_SOURCES: usize = 256;
-
 pub(super) struct Outgoing {
     envelope: Envelope<ToWorker>,
     /// The encoding of its shuffle locations, if they are shared.
@@ -25,7 +22,7 @@ impl Outgoing {
         };
         *locations =
             Arc::new(ShuffleLocations { holders: Vec::new(), outputs: Vec::new(), pieces: Vec::new(), ..**locations });
-        let stand_in_bytes = codec::encode(locations).len();
+        let stand_in_bytes = locations.encode().len();
         let whole = codec::encode(&self.envelope);
         [whole.slice(..whole.len() - stand_in_bytes), shared]
     }
@@ -37,9 +34,7 @@ pub(super) struct SharedEncodings(Vec<(Weak<ShuffleLocations>, Bytes)>);
 impl SharedEncodings {
     pub fn prepare(&mut self, envelope: Envelope<ToWorker>) -> Outgoing {
         let locations = match &envelope.message {
-            ToWorker::Locations { locations, .. } if locations.outputs.len() >= SHARED_FROM_SOURCES => {
-                Some(self.of(locations))
-            }
+            ToWorker::Locations { locations, .. } if locations.is_long() => Some(self.of(locations)),
             _ => None,
         };
         Outgoing { envelope, locations }
@@ -50,7 +45,7 @@ impl SharedEncodings {
         if let Some((_, bytes)) = self.0.iter().find(|(known, _)| known.as_ptr() == Arc::as_ptr(locations)) {
             return bytes.clone();
         }
-        let bytes = codec::encode(locations);
+        let bytes = locations.encode();
         self.0.push((Arc::downgrade(locations), bytes.clone()));
         bytes
     }
