@@ -41,5 +41,5 @@ The new build was unoptimized, so its tasks took six times the CPU, which hides 
 - **Putting the broadcast in the store at once.** There was no time to build both, so this choice rests on no measurement. It would add a write and two slow reads to each
   such join, and 2,500 readers would meet the request rate of one prefix.
 - **The holder as a tracker**, which sends each reader on to an earlier one. It needs nothing of the owner, but still takes a request from every worker, and does not know who has a notice.
-- **Relays in the simulator.** It runs the owner's trees, but its readers still ask the holders.
+- **Relays in the simulator.** They came later, [with mergers](merged-shuffles.md).
 - **Racing the holder.** If its own link is slow, the roots have nobody else to ask.

@@ -43,7 +43,7 @@ def expected(facts):
 def start(new_cluster, facts):
     def start(coordinators: int = 1, worker: dict | None = None, binary=paths.BINARY, **settings) -> Cluster:
         coordinator = {"split_bytes": "512KiB", "partition_bytes": "512KiB", "durability": "lineage"} | settings
-        worker = {"cores": 1, "memory": "512MiB", "bandwidth": "2MB"} | (worker or {})
+        worker = {"cores": 1, "memory": "512MiB", "bandwidth": "1MB"} | (worker or {})
         return new_cluster(facts, coordinator=coordinator, worker=worker, binary=binary).start(coordinators, WORKERS)
 
     return start
