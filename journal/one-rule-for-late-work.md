@@ -54,8 +54,8 @@ A build halfway gave 1.10 to 1.24 and 1.04 to 1.12, with other seeds the worst. 
 - **We raced every short task when its worker missed a heartbeat**, and not only dashboards'. A busy worker misses one now and then, and `wide.txt` broke the rule against needless attempts.
 - **Taking back tasks of the result** gained nothing in these scenes. They are only raced.
 - **We took the scheduler's cost for a scan to be superlinear**, as 10,000 workers cost 7.8 times what 2,500 do. But the script kept the store at 400 GB/s,
-  so each attempt of the larger scan waited longer, and reported three times as often. With four times the store both take 12 s, and the builds before and after cost 4.2 and 5.6 times as much,
-  in single runs on a crowded machine. A report has since come to take one search of the attempts in place of five.
+  so each attempt of the larger scan waited longer, and reported three times as often. With four times the store both take 12 s, and the old build costs 4.2 times as much.
+  The new one costs **5.4 times**, where the aim is 5, though a report now takes one search of the attempts in place of five. These are single runs of dev builds on a crowded machine.
 
 ## What is left
 - A thief needs an idle slot, unless the attempt may never end. On a full fleet a slow attempt stays where it is.
