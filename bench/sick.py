@@ -145,8 +145,8 @@ def _plot(trials: dict[str, Trial], options: Options) -> None:
     grid = figure.subplots(len(trials), sharex=True, sharey=True, squeeze=False)[:, 0]
     for axes, (illness, trial) in zip(grid, trials.items(), strict=True):
         for kind in KINDS:
-            points = [(outcome.at, outcome.seconds) for outcome in trial.outcomes if outcome.kind == kind]
-            axes.scatter(*zip(*points, strict=True), s=4, label=kind)
+            its = [outcome for outcome in trial.outcomes if outcome.kind == kind]
+            axes.scatter([it.at for it in its], [it.seconds for it in its], s=4, label=kind)
         axes.axvspan(WELL_SECONDS, WELL_SECONDS + options.seconds, color="red", alpha=0.06, label="sick")
         axes.axvline(WELL_SECONDS + trial.set_aside_after, color="black", linewidth=0.7, label="set aside")
         axes.set_yscale("log")

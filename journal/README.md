@@ -44,6 +44,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [A query that kills its workers](poison-tasks.md)
 - [A query that kills its owners without a word](probation.md)
 - [Telling a sick worker from a sick service](sick-workers.md)
+- [A slow worker costs no more than a lost one](slow-but-alive.md)
 - [Upgrading without losing a query](upgrades.md)
 - [A ledger format that can grow, and a version that cannot be forgotten](ledger-format.md)
 - [Faults that coincide, and why 300,000 seeds missed them](coinciding-faults.md)

@@ -8,7 +8,7 @@ queries. So it is not enough to find a fault soon: a silent node must stop *gett
 |---|---|---|
 | A coordinator vanishes | The front door chose a peer at random, and gave a silent one up after 0.55 s. Half of all queries in that time waited. | It chooses the peer with the fewest unanswered. A silent one gets two or three. |
 | A worker vanishes | Its tasks waited for it to be suspected, after 1.2 s. | Dashboards get speculative attempts after 0.5 s, which is one missed heartbeat. |
-| A worker crawls | It got a task whenever it had a slot free and the data cached, for the seconds until it was set aside. | After two late reports in a row it is the last choice for 2 s (`scheduler/owner/laggards.rs`). |
+| A worker crawls | It got a task whenever it had a slot free and the data cached, for the seconds until it was set aside. | After two late reports in a row it is the last choice for 2 s (`scheduler/owner/health/monitor.rs`). |
 
 A report is late by the time that its attempt spent neither queued nor running, against eight times the median. That leaves out the size of the task, the store and the worker's
 load. At most a quarter of the fleet lags at once, since a coordinator that pauses finds everybody late.

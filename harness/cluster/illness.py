@@ -127,7 +127,9 @@ def crawling(node: Node, runs_s: float = 0.005, rests_s: float = 0.095) -> Itera
             node.thaw()
 
     throttling = threading.Thread(target=throttle)
-    throttling.start()
+    # On a busy machine it would otherwise wake late, and the node would run for longer.
+    with ahead_of_other_programs():
+        throttling.start()
     try:
         yield
     finally:

@@ -7,7 +7,7 @@ Kind: promise. State: fixed.
 
 **Cause.** To the owner this is a table that nobody may use, beside [a sick worker](faults-full-disk-blocks-a-verdict.md).
 
-**Fix.** While a worker is too sick to answer, the owner tries the task's files itself (`scheduler/owner/query/appeal.rs`). If it is refused too, the denial stands at once.
+**Fix.** While a worker is too sick to answer, the owner tries the task's files itself (`scheduler/owner/attribution/mod.rs`). If it is refused too, the denial stands at once.
 If it can read them, or the task was denied a write, the query waits. The log says since when, so no new owner begins afresh, as each did with the 10 s that we tried first.
 
 **Cost.** If all workers really lack an access that the coordinator has, and one of them stays sick, the error comes after `--stall-seconds`, and is the retryable `STORE_UNAVAILABLE` with the denial's message.

@@ -9,7 +9,7 @@ had just started, cut off from the machine of one sound worker, and the other fo
 **Cause.** A file was blamed when every worker had refused it, and that meant those which the owner had at that moment. It had set two aside for
 these very files, and took one back as its last worker.
 
-**Fix.** The verdict is put off, and the task goes on round the fleet, while any of these holds (`scheduler/owner/query/blame.rs`):
+**Fix.** The verdict is put off, and the task goes on round the fleet, while any of these holds (`scheduler/owner/attribution/mod.rs`):
 
 - A peer's heartbeat names a worker that the owner has never met or has given up, or counts more workers. It names up to 16, silent ones included.
 - The owner has just started.

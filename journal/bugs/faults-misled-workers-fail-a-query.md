@@ -7,7 +7,7 @@ Kind: promise. State: fixed.
 
 **Cause.** Two workers that find another version count as proof of an overwrite, and no replacement is waited for. That was the price of [failing such queries soon](faults-overwritten-object-fails-late.md).
 
-**Fix.** Before it fails the query, the owner reads a byte of each of the task's files, on the condition of the version that it pinned (`scheduler/owner/query/appeal.rs`).
+**Fix.** Before it fails the query, the owner reads a byte of each of the task's files, on the condition of the version that it pinned (`scheduler/owner/attribution/mod.rs`).
 If they are all there, the query waits for a sound worker, for up to `--stall-seconds`.
 
 **Cost.** A query on an object that really was overwritten fails one round of requests later. If it is the coordinator's endpoint that is stale, it fails only after that wait.

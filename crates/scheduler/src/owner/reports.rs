@@ -88,7 +88,7 @@ impl Scheduler {
             }
             ToCoordinator::Unwell { slow, sample } => {
                 sample.into_iter().for_each(|it| self.shared.fleet.doubt_files(self.shared.now, worker, &it));
-                self.shared.fleet.doubt(self.shared.now, worker, if slow { Concern::Cpu } else { Concern::Own });
+                self.shared.fleet.doubt(self.shared.now, worker, if slow { Concern::Speed } else { Concern::Own });
             }
             ToCoordinator::Examined(findings) => {
                 self.shared.monitor.handle_findings(&self.shared.fleet, worker, findings)

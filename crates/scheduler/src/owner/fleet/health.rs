@@ -105,7 +105,9 @@ impl Fleet {
         let mut note = |id, change: &dyn Fn(&mut Gauges)| {
             let Some(health) = self.health_mut(id) else { return };
             change(&mut health.gauges);
-            health.gauges.concern(&medians).into_iter().for_each(|concern| health.note_concern(now, concern));
+            if health.gauges.seem_slow(&medians) {
+                health.note_concern(now, Concern::Speed);
+            }
         };
         note(id, &|gauges| gauges.note_own(measurements));
         measurements.fetched_from.iter().for_each(|&(holder, sent)| note(holder, &|gauges| gauges.note_sent(sent)));
@@ -145,6 +147,10 @@ impl Fleet {
 
     pub fn speed(&self, id: NodeId) -> Speed {
         self.health(id).speed(&self.medians)
+    }
+
+    pub fn lacks_cpu(&self, id: NodeId) -> bool {
+        self.health(id).gauges.lacks_cpu(&self.medians)
     }
 
     /// Returns the median rate of a link between workers.

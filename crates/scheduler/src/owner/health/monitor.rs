@@ -21,7 +21,7 @@ use holdfast_protocol::{ErrorCode, Findings, NodeId, Reading, Sickness, Symptom}
 
 use super::record::{Health, SpeedCheck};
 use super::round::Round;
-use super::slowness::{Usual, is_starved};
+use super::slowness::{Record, Usual, needs_comparison};
 use super::speeds::Speed;
 use super::verdict::{Evidence, Verdict};
 use crate::owner::fleet::Fleet;
@@ -151,7 +151,8 @@ impl Monitor {
             self.usual.update(panelists());
         }
         let judge = |(&worker, findings)| {
-            Some((worker, self.usual.judge(findings, fleet.info(worker)?.slots, fleet.health(worker).slow.is_some())?))
+            let record = Record { was_slow: fleet.health(worker).slow.is_some(), lacks_cpu: fleet.lacks_cpu(worker) };
+            Some((worker, self.usual.judge(findings, fleet.info(worker)?.slots, record)?))
         };
         let slow: BTreeMap<_, _> = findings.iter().filter_map(judge).collect();
         let set_aside = &findings.keys().copied().filter(|&worker| fleet.sickness(worker).is_some()).collect();
@@ -268,7 +269,7 @@ fn record_speed(now: Time, fleet: &mut Fleet, round: &Round, worker: NodeId, fou
             health.trust_speed(now);
         }
         (None, Some(_)) => health.speed_check = SpeedCheck::Compared,
-        (None, None) if !round.compares_speed && speed_percent.is_some_and(|it| is_starved(it.into())) => {
+        (None, None) if !round.compares_speed && speed_percent.is_some_and(needs_comparison) => {
             health.speed_check = SpeedCheck::Compared;
         }
         (None, None) if round.doubted.contains(&worker) => health.trust_speed(now),

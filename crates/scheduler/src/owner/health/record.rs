@@ -38,8 +38,8 @@ pub struct Sample {
 pub enum Concern {
     /// Its disk or its way to the store, which every examination probes.
     Own,
-    Cpu,
-    Link,
+    /// Its cores and its link. Either can make the other seem slow, so both are probed.
+    Speed,
     Peer(NodeId),
 }
 
@@ -48,10 +48,8 @@ pub enum Concern {
 pub(super) enum SpeedCheck {
     #[default]
     None,
-    /// Its link is compared with what the last panel had. That costs little, and most concerns end there.
-    Link,
-    /// So are its cores.
-    LinkAndCpu,
+    /// It is compared with what the last panel had. That costs the others little, and most concerns end there.
+    Alone,
     /// A panel is measured beside it. Only this can find it slow, or well again.
     Compared,
 }
@@ -154,9 +152,8 @@ impl Health {
     pub fn note_concern(&mut self, now: Time, concern: Concern) {
         match concern {
             Concern::Own => {}
-            Concern::Cpu | Concern::Link if self.slow.is_some() || now < self.speed_trusted_until => return,
-            Concern::Cpu => self.speed_check = self.speed_check.max(SpeedCheck::LinkAndCpu),
-            Concern::Link => self.speed_check = self.speed_check.max(SpeedCheck::Link),
+            Concern::Speed if self.slow.is_some() || now < self.speed_trusted_until => return,
+            Concern::Speed => self.speed_check = self.speed_check.max(SpeedCheck::Alone),
             Concern::Peer(peer) => drop(self.doubted_peers.insert(peer)),
         }
         self.is_awaited = true;
@@ -206,7 +203,7 @@ impl Health {
     pub(super) fn begin_examination(&mut self, now: Time) -> SpeedCheck {
         (self.is_awaited, self.examined) = (false, now);
         self.samples.retain(|sample| now - sample.taken < SAMPLE_KEPT_FOR);
-        let follow_up = if self.slow.is_some() { SpeedCheck::LinkAndCpu } else { SpeedCheck::None };
+        let follow_up = if self.slow.is_some() { SpeedCheck::Alone } else { SpeedCheck::None };
         std::mem::take(&mut self.speed_check).max(follow_up)
     }
 

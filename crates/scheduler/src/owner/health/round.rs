@@ -70,7 +70,7 @@ impl Round {
             let examination = Examination {
                 round: number,
                 peers: peers.iter().filter(|(peer, _)| *peer != worker).cloned().collect(),
-                speed: check >= SpeedCheck::LinkAndCpu,
+                speed: check != SpeedCheck::None,
                 link_partners: partners.take(LINK_PARTNERS).cloned().collect(),
                 samples: samples.iter().map(|sample| sample.splits.clone()).collect(),
                 suspected: health.strikes > 0,

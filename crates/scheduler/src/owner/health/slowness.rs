@@ -7,6 +7,7 @@ use super::speeds::{Speed, median};
 /// Cores are slow under this share of the others' CPU time,
 const SLOW_CPU: f64 = 0.5;
 /// or under this one if the others are themselves short of it, since workers on crowded machines differ more by chance.
+/// That does not hold for one whose work has shown the same over seconds.
 const SLOW_CPU_IF_CROWDED: f64 = 0.25;
 const CROWDED_PERCENT: f64 = 70.0;
 const SLOW_LINK: f64 = 1.0 / 3.0;
@@ -15,6 +16,14 @@ const CURE_FACTOR: f64 = 2.0;
 const MOST_FOR_CURE: f64 = 0.7;
 /// A link that gives each core a gigabit a second keeps it busy, however much more the other links carry.
 const ENOUGH_BYTES_PER_SLOT_S: f64 = 125e6;
+
+/// What is known of a worker beside its probes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Record {
+    pub was_slow: bool,
+    /// Its tasks have lately had under half of the CPU time that others' have.
+    pub lacks_cpu: bool,
+}
 
 /// The medians of the last panel whose speed was measured.
 #[derive(Clone, Copy, Debug)]
@@ -45,11 +54,16 @@ impl Usual {
     /// Returns the fault that all share, if the panel gets little CPU time.
     pub fn shared_fault(&self) -> Option<Sickness> {
         let message = format!("the workers get {}% of their cores' time", self.cpu_percent);
-        is_starved(self.cpu_percent).then_some(Sickness { symptom: Symptom::Slow, message })
+        (self.cpu_percent < 100.0 * SLOW_CPU_IF_CROWDED).then_some(Sickness { symptom: Symptom::Slow, message })
     }
 
     /// If the worker is slow, returns why, and its speeds. Those that are not slow count as 1.
-    pub fn judge(&self, findings: &Findings, slots: u32, was_slow: bool) -> Option<(Sickness, Speed)> {
+    pub fn judge(
+        &self,
+        findings: &Findings,
+        slots: u32,
+        Record { was_slow, lacks_cpu }: Record,
+    ) -> Option<(Sickness, Speed)> {
         let if_under = |threshold: f64, speed: f64| {
             let threshold = if was_slow { MOST_FOR_CURE.min(threshold * CURE_FACTOR) } else { threshold };
             if speed < threshold { speed } else { 1.0 }
@@ -59,7 +73,7 @@ impl Usual {
         let due = (self.bytes_per_s * (slots / self.slots).min(1.0)).min(slots * ENOUGH_BYTES_PER_SLOT_S);
         let link =
             |own: fn(LinkRates) -> u64| findings.link.map_or(1.0, |link| if_under(SLOW_LINK, own(link) as f64 / due));
-        let slow_cpu = if self.cpu_percent < CROWDED_PERCENT { SLOW_CPU_IF_CROWDED } else { SLOW_CPU };
+        let slow_cpu = if self.cpu_percent < CROWDED_PERCENT && !lacks_cpu { SLOW_CPU_IF_CROWDED } else { SLOW_CPU };
         let speed = Speed {
             cpu: if_under(slow_cpu, percent / self.cpu_percent),
             sending: link(|it| it.sending),
@@ -70,18 +84,19 @@ impl Usual {
             Sickness { symptom: Symptom::Slow, message }
         } else {
             let LinkRates { sending, receiving } = findings.link.filter(|_| speed.least() < 1.0)?;
-            let [sending, receiving, others] = [sending as f64, receiving as f64, self.bytes_per_s].map(|it| it / 1e6);
-            let message =
-                format!("it sends {sending:.1} MB/s and receives {receiving:.1}, where others reach {others:.0}");
+            let (verb, own) =
+                if speed.sending < speed.receiving { ("sends", sending) } else { ("receives", receiving) };
+            let (own, others) = (own as f64 / 1e6, self.bytes_per_s / 1e6);
+            let message = format!("it {verb} {own:.1} MB/s, where others reach {others:.0}");
             Sickness { symptom: Symptom::Link, message }
         };
         Some((sickness, speed))
     }
 }
 
-/// Whether so little CPU time is a fault even if all workers have it.
-pub fn is_starved(cpu_percent: f64) -> bool {
-    cpu_percent < 100.0 * SLOW_CPU_IF_CROWDED
+/// Whether so little CPU time may be slow beside what the others get now, whatever the last panel got.
+pub fn needs_comparison(cpu_percent: u8) -> bool {
+    f64::from(cpu_percent) < 100.0 * SLOW_CPU
 }
 
 #[cfg(test)]
@@ -89,28 +104,31 @@ mod tests {
     use super::*;
 
     /// Each worker has its CPU time in percent, its link in MB/s, and its slots. Returns the symptom of the first.
-    fn symptom(workers: [(u8, u64, u32); 4], was_slow: bool) -> Option<Symptom> {
+    fn symptom(workers: [(u8, u64, u32); 4], record: Record) -> Option<Symptom> {
         let fleet = workers.map(|(percent, mb, slots)| {
             let link = Some(LinkRates { sending: mb * 1_000_000, receiving: 1_000_000_000 });
             (Findings { speed_percent: Some(percent), link, ..Findings::default() }, slots)
         });
         let mut usual = Usual::default();
         usual.update(fleet.iter().map(|(findings, slots)| (findings, *slots)));
-        usual.judge(&fleet[0].0, fleet[0].1, was_slow).map(|(sickness, _)| sickness.symptom)
+        usual.judge(&fleet[0].0, fleet[0].1, record).map(|(sickness, _)| sickness.symptom)
     }
 
     #[test]
     fn cores_are_judged_against_the_others_and_more_leniently_on_crowded_machines() {
-        let beside = |own, others, was_slow| symptom([own, others, others, others].map(|it| (it, 1000, 4)), was_slow);
-        assert_eq!(beside(30, 100, false), Some(Symptom::Slow));
-        assert_eq!([beside(60, 100, false), beside(60, 100, true)], [None, Some(Symptom::Slow)]);
-        assert_eq!([beside(15, 40, false), beside(5, 6, false)], [None, None]);
+        let beside = |own, others, record| symptom([own, others, others, others].map(|it| (it, 1000, 4)), record);
+        let (blank, slow) = (Record::default(), Some(Symptom::Slow));
+        assert_eq!(beside(30, 100, blank), slow);
+        assert_eq!([beside(60, 100, blank), beside(60, 100, Record { was_slow: true, ..blank })], [None, slow]);
+        assert_eq!([beside(15, 40, blank), beside(15, 40, Record { lacks_cpu: true, ..blank })], [None, slow]);
+        assert_eq!(beside(5, 6, blank), None);
     }
 
     #[test]
     fn a_link_is_judged_against_the_others_and_by_the_size_of_its_machine() {
-        let beside =
-            |own: (u64, u32), others| symptom([own, others, others, others].map(|(mb, slots)| (100, mb, slots)), false);
+        let beside = |own: (u64, u32), others| {
+            symptom([own, others, others, others].map(|(mb, slots)| (100, mb, slots)), Record::default())
+        };
         assert_eq!(beside((6, 4), (1000, 4)), Some(Symptom::Link));
         assert_eq!(beside((6, 4), (7, 4)), None, "all links are thin");
         assert_eq!(beside((60, 2), (1000, 32)), None, "a small machine");

@@ -7,8 +7,6 @@ use std::time::Duration;
 
 use holdfast_protocol::{LinkRates, Measurements, Transfer};
 
-use super::Concern;
-
 /// A gauge follows about this many seconds of measurement, so a resource that stalls soon looks slow.
 const MEMORY_S: f64 = 2.0;
 /// A gauge starts at the expected rate, with the weight of this many seconds of measurement.
@@ -137,13 +135,15 @@ impl Gauges {
         LinkRates { sending, receiving }
     }
 
-    /// Returns what should be examined. A slow processor is not, as no probe would show it.
-    pub fn concern(&self, usual: &Medians) -> Option<Concern> {
+    /// Whether its attempts get much less CPU time on their cores than others' do.
+    pub fn lacks_cpu(&self, usual: &Medians) -> bool {
+        self.cpu_share.relative(usual.cpu_share) < DOUBTED_UNDER
+    }
+
+    /// Whether its speed should be examined. A slow processor is no cause, as no probe would show it.
+    pub fn seem_slow(&self, usual: &Medians) -> bool {
         let Speed { sending, receiving, .. } = self.speed(usual);
-        if self.cpu_share.relative(usual.cpu_share) < DOUBTED_UNDER || self.cpu_share.relative(1.0) < STARVED_UNDER {
-            return Some(Concern::Cpu);
-        }
-        (sending.min(receiving) < DOUBTED_UNDER).then_some(Concern::Link)
+        self.lacks_cpu(usual) || self.cpu_share.relative(1.0) < STARVED_UNDER || sending.min(receiving) < DOUBTED_UNDER
     }
 
     pub(super) fn speed(&self, usual: &Medians) -> Speed {

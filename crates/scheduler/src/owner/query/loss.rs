@@ -188,7 +188,7 @@ impl Query {
                 MissReason::HolderSlow => {
                     // Either end may be the slow one.
                     for worker in winner.holder().into_iter().chain([reader]) {
-                        shared.fleet.doubt(shared.now, worker, Concern::Link);
+                        shared.fleet.doubt(shared.now, worker, Concern::Speed);
                     }
                 }
                 MissReason::HolderUnreachable => {
