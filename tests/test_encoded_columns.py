@@ -75,6 +75,19 @@ def client(tmp_path_factory, tables):
             f"SELECT size, sum(price) FILTER (WHERE city LIKE '%3' OR floors = 2) FROM {JOINED} "
             "WHERE city < 'the city 7' OR s.colour IS NULL GROUP BY 1",
         ),
+        ("dictionary_hash", "SELECT colour, size, id % 5000, count(*) FROM sales GROUP BY 1, 2, 3"),
+        (
+            "small_range_groups",
+            "SELECT day, count(DISTINCT colour), count(DISTINCT price), "
+            "count(DISTINCT parts) FILTER (WHERE price > 0), "
+            "count(DISTINCT id) FILTER (WHERE id < 0), count(DISTINCT id > 9) FROM sales GROUP BY 1",
+        ),
+        (
+            "dictionary_expression",
+            "SELECT count(price), sum(price) FILTER (WHERE colour > 'the colour 1'), "
+            "count(*) FILTER (WHERE colour > 'u'), "
+            "sum(huge) FILTER (WHERE colour > 'the colour 1'), sum(parts) FILTER (WHERE colour > 'u') FROM sales",
+        ),
         # These fail for values that only other rows have, or no row at all.
         ("encoded_columns", "SELECT CAST(size AS int) + 1, count(*) FROM sales WHERE size <> 'n/a' GROUP BY 1"),
         (

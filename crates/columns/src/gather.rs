@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, PrimitiveArray, UInt32Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, MutableArrayData, PrimitiveArray, UInt32Array, make_array,
+};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::compute::take;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal64Type};
@@ -10,7 +12,7 @@ use arrow::downcast_primitive_array;
 use arrow::error::ArrowError;
 use holdfast_interrupt::processor::Vectors;
 
-/// Like Arrow's `take`, but quicker at NULLs and booleans.
+/// Like Arrow's `take`, but quicker at NULLs and booleans. Each position must be within the array.
 pub fn gather(array: &ArrayRef, positions: &ScalarBuffer<u32>) -> Result<ArrayRef, ArrowError> {
     fn of_numbers<T: ArrowPrimitiveType>(array: &PrimitiveArray<T>, positions: &[u32]) -> ArrayRef {
         let values = values_at(array.values(), positions, |value| value);
@@ -34,6 +36,14 @@ pub fn gather_plain(array: &ArrayRef, positions: &ScalarBuffer<u32>) -> Result<A
     Ok(Arc::new(wide.with_data_type(DataType::Decimal128(precision, scale))))
 }
 
+/// The array in buffers of its own, but for the texts that views point to.
+pub fn copy(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let data = array.to_data();
+    let mut copy = MutableArrayData::new(vec![&data], false, data.len());
+    copy.try_extend(0, 0, data.len())?;
+    Ok(make_array(copy.freeze()))
+}
+
 fn values_at<T: Copy, U>(values: &[T], positions: &[u32], convert: impl Fn(T) -> U) -> ScalarBuffer<U>
 where
     U: arrow::datatypes::ArrowNativeType,
@@ -53,33 +63,48 @@ fn nulls_at(array: &dyn Array, positions: &[u32]) -> Option<NullBuffer> {
 }
 
 fn bits_at(bits: &BooleanBuffer, positions: &[u32]) -> BooleanBuffer {
-    if bits.len() > positions.len() / 4 {
-        return bits_where(positions, |position| bits.value(position as usize));
+    // Words of their own can be read by vector instructions, and a few of them even stay in registers.
+    let chunks = bits.bit_chunks();
+    let words = || chunks.iter_padded();
+    if bits.len() <= 128 {
+        let mut words = words();
+        let (low, high) = (words.next().unwrap_or(0), words.next().unwrap_or(0));
+        bits_where(positions, move |position| (if position < 64 { low } else { high }) >> (position % 64) & 1 == 1)
+    } else if bits.len() <= 16 * positions.len() {
+        let words = Vec::from_iter(words());
+        let (words, last) = (&words[..], words.len() - 1);
+        bits_where(positions, move |position| words[(position as usize / 64).min(last)] >> (position % 64) & 1 == 1)
+    } else {
+        BooleanBuffer::collect_bool(positions.len(), |row| bits.value(positions[row] as usize))
     }
-    let flags = Vec::from_iter(bits);
-    bits_where(positions, |position| flags[position as usize])
 }
 
 #[inline(always)]
 fn bits_where(positions: &[u32], test: impl Fn(u32) -> bool) -> BooleanBuffer {
-    let mut flags = vec![0; positions.len()];
+    #[inline(always)]
+    fn word(positions: &[u32], test: &impl Fn(u32) -> bool) -> u64 {
+        let mut word = 0;
+        for (row, position) in positions.iter().enumerate() {
+            word |= u64::from(test(*position)) << row;
+        }
+        word
+    }
+    let ((whole, rest), mut words) = (positions.as_chunks::<64>(), vec![0; positions.len() / 64 + 1]);
     Vectors::widest().run(
         #[inline(always)]
         || {
-            for (flag, position) in flags.iter_mut().zip(positions) {
-                *flag = u8::from(test(*position));
+            for (own, positions) in words.iter_mut().zip(whole) {
+                *own = word(positions, &test);
             }
         },
     );
-    packed(&flags)
+    words[whole.len()] = word(rest, &test);
+    BooleanBuffer::new(words.into(), 0, positions.len())
 }
 
 pub fn nulls_of(are_valid: impl Iterator<Item = bool>) -> NullBuffer {
-    NullBuffer::new(packed(&Vec::from_iter(are_valid.map(u8::from))))
-}
-
-fn packed(flags: &[u8]) -> BooleanBuffer {
-    BooleanBuffer::new(Buffer::from_vec(to_bits(flags).collect()), 0, flags.len())
+    let flags = Vec::from_iter(are_valid.map(u8::from));
+    NullBuffer::new(BooleanBuffer::new(Buffer::from_vec(to_bits(&flags).collect()), 0, flags.len()))
 }
 
 /// Packs bytes that are each 0 or 1 into words of bits.

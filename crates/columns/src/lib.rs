@@ -13,6 +13,7 @@
 mod coded;
 mod gather;
 mod narrow;
+mod own_texts;
 mod per_dictionary;
 #[cfg(test)]
 mod tests;
@@ -24,8 +25,9 @@ use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use arrow::error::ArrowError;
 
 pub use coded::{Coded, Selection, coded};
-pub use gather::{gather, gather_plain, nulls_of, to_bits};
+pub use gather::{copy, gather, gather_plain, nulls_of, to_bits};
 pub use narrow::{narrow_type, narrowed};
+pub use own_texts::own_texts;
 pub use per_dictionary::PerDictionary;
 
 pub fn is_encoded(column: &ArrayRef) -> bool {

@@ -22,7 +22,7 @@ fn samples(length: usize, is_null: impl Fn(usize) -> bool) -> Vec<ArrayRef> {
 #[test]
 fn selections_of_selections_give_what_taking_twice_does() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
-    for (length, rows) in [(1, 1), (7, 300), (200, 130), (200, 1000)] {
+    for (length, rows) in [(1, 1), (7, 300), (128, 200), (3000, 70), (200, 130), (200, 1000)] {
         let nulls: [&dyn Fn(usize) -> bool; 3] = [&|_| false, &|row| row == length - 1, &|row| row % 3 == 0];
         for is_null in nulls {
             let mut expected = samples(length, is_null);

@@ -32,7 +32,7 @@ use holdfast_scan::ScanExec;
 use super::barrier::BarrierExec;
 use super::broadcast::{Broadcast, Charged};
 use super::reuse::Reusing;
-use super::stand_in::{take_over, with_inputs, yielding};
+use super::stand_in::{take_over, take_over_in_any_form, with_inputs, yielding};
 use super::subquery_filter::push_into_scan;
 use super::union::ConcatExec;
 use super::{
@@ -141,20 +141,14 @@ impl Assembler {
         let plan = plan.transform_up(|operator| Ok(sort::without_large_heap(operator, &self.context))).data()?;
         // Dynamic filters skip some of the rows that a join or a top-k in this same task would drop. That would leave
         // parts of groups, so groupings are taken over first: no filter passes a stand-in.
-        let plan = take_over(plan.transform_down(fuse_aggregates).data()?, &[aggregate::stand_in])?;
+        let plan = take_over_in_any_form(plan.transform_down(fuse_aggregates).data()?, aggregate::stand_in)?;
         let is_disabled = !Optimization::DynamicFilter.is_enabled();
         let plan = match is_disabled || plan.exists(|operator| Ok(has_unsound_dynamic_filter(operator)))? {
             true => plan,
             false => FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?,
         };
-        let offers = [
-            aggregate::stand_in_without_keys,
-            asof_join::stand_in,
-            band_join::stand_in,
-            join::stand_in,
-            sort::stand_in,
-            window::stand_in,
-        ];
+        let plan = take_over_in_any_form(plan, aggregate::stand_in_without_keys)?;
+        let offers = [asof_join::stand_in, band_join::stand_in, join::stand_in, sort::stand_in, window::stand_in];
         take_over(plan, &offers)?.transform_up(|operator| Ok(self.finish(operator))).data()
     }
 

@@ -43,6 +43,7 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::physical_plan::metrics::MetricsSet;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use holdfast_columns::{encoded_batch, plain};
 use holdfast_partials::Partials;
 use holdfast_protocol::{ExpectedTask, Forecast, Launch, codec};
 use holdfast_scan::{CachePeers, ExpectedScan, ReadAhead, ScanReader};
@@ -55,7 +56,7 @@ pub use profiler::Profiler;
 pub use spill::spill_to;
 
 use assemble::Assembler;
-use encoded::Form;
+use encoded::{Form, HashedTexts};
 use holdfast_plan::body::{Assignment, Body, Routing};
 use holdfast_plan::split::Splits;
 use holdfast_plan::template::Exec;
@@ -181,15 +182,17 @@ pub fn read_ahead(
 
 async fn start(body: Body, schema: SchemaRef, mut assembler: Assembler) -> Result<BoxStream<'static, Result<Routed>>> {
     assembler.give_head_starts(&body.root);
-    let router = Router::new(body.routing, &mut assembler).await?;
+    let mut router = Router::new(body.routing, &mut assembler).await?;
     let plan = assembler.plan(&body.root).await?;
     assembler.env.shared.release_idle();
-    // A shuffle copies its rows, and gathers many before it does.
-    let plan = if matches!(router, Router::Hash { .. }) { encoded::decoded(plan) } else { plan };
-    let batches = encoded::execute(assembler.counters.0.root.get_or_init(|| plan), assembler.context, Form::Plain)?;
+    // A shuffle copies the rows that it keeps, and joins small batches.
+    let form = if matches!(router, Router::Hash { .. }) { Form::Encoded } else { Form::Plain };
+    let batches = encoded::execute(assembler.counters.0.root.get_or_init(|| plan), assembler.context, form)?;
     let routed = batches.map(move |batch| {
-        let batch = batches::conform(batch?, &schema)?;
-        Ok(Routed { route: router.route(&batch)?, batch })
+        let encoded = batch?;
+        let columns = encoded.columns().iter().map(plain).collect::<Result<_, _>>()?;
+        let batch = batches::conform(encoded_batch(columns, encoded.num_rows())?, &schema)?;
+        Ok(Routed { route: router.route(&batch, &encoded)?, batch })
     });
     Ok(routed.boxed())
 }
@@ -197,7 +200,7 @@ async fn start(body: Body, schema: SchemaRef, mut assembler: Assembler) -> Resul
 enum Router {
     Single,
     Splits,
-    Hash { keys: Vec<usize>, partitions: u32 },
+    Hash { keys: Vec<(usize, HashedTexts)>, partitions: u32 },
     Range(Ranges),
     KeyRanges { key: usize, boundaries: Vec<i64> },
     Changes { file: usize, keys: Vec<usize>, half: u32 },
@@ -208,19 +211,25 @@ impl Router {
         Ok(match routing {
             Routing::Single => Self::Single,
             Routing::Splits => Self::Splits,
-            Routing::Hash { keys, partitions } => Self::Hash { keys, partitions },
+            Routing::Hash { keys, partitions } => {
+                Self::Hash { keys: keys.into_iter().map(|key| (key, HashedTexts::default())).collect(), partitions }
+            }
             Routing::KeyRanges { key, boundaries } => Self::KeyRanges { key, boundaries },
             Routing::Changes { file, keys, half } => Self::Changes { file, keys, half },
             Routing::Range { keys, bounds } => Self::Range(Ranges::new(keys, &assembler.collect(&bounds).await?)?),
         })
     }
 
-    fn route(&self, batch: &RecordBatch) -> Result<Route> {
+    /// `encoded` has the same rows as `batch`, in any form.
+    fn route(&mut self, batch: &RecordBatch, encoded: &RecordBatch) -> Result<Route> {
         Ok(match self {
             Self::Single => Route::Partition(0),
             Self::Splits => Route::PerRow(Splits::partitions_of(batch)),
             Self::Hash { keys, partitions } => {
-                let keys: Vec<_> = keys.iter().map(|key| Arc::clone(batch.column(*key))).collect();
+                let key = |(key, texts): &mut (usize, HashedTexts)| {
+                    Ok(texts.words(encoded.column(*key))?.unwrap_or_else(|| Arc::clone(batch.column(*key))))
+                };
+                let keys = keys.iter_mut().map(key).collect::<Result<Vec<_>>>()?;
                 Route::by_hash(&keys, batch.num_rows(), 0..*partitions)?
             }
             Self::KeyRanges { key, boundaries } => {

@@ -30,9 +30,13 @@ pub type Offer = fn(&Exec) -> Option<Run>;
 
 /// Replaces each of the plan's operators for which there is an offer.
 pub fn take_over(plan: Exec, offers: &[Offer]) -> Result<Exec> {
+    take_over_in_any_form(plan, |operator| offers.iter().find_map(|offer| offer(operator)).map(always_plain))
+}
+
+pub fn take_over_in_any_form(plan: Exec, offer: impl Fn(&Exec) -> Option<RunInForm>) -> Result<Exec> {
     let replace = |original: Exec| {
-        Ok(match offers.iter().find_map(|offer| offer(&original)) {
-            Some(run) => Transformed::yes(in_place_of(original, run)),
+        Ok(match offer(&original) {
+            Some(run) => Transformed::yes(in_any_form(original, run)),
             None => Transformed::no(original),
         })
     };
@@ -41,7 +45,11 @@ pub fn take_over(plan: Exec, offers: &[Offer]) -> Result<Exec> {
 
 /// Runs this one operator in our own way.
 pub fn in_place_of(original: Exec, run: Run) -> Exec {
-    in_any_form(original, Arc::new(move |original, context, _| run(original, context)))
+    in_any_form(original, always_plain(run))
+}
+
+fn always_plain(run: Run) -> RunInForm {
+    Arc::new(move |original, context, _| run(original, context))
 }
 
 /// Like [`in_place_of`], for a way that heeds the form which its reader takes.

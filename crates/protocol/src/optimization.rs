@@ -78,6 +78,7 @@ optimizations! {
     DictionaryExpression = "dictionary_expression",
     DictionaryProbe = "dictionary_probe",
     DictionaryGroups = "dictionary_groups",
+    DictionaryHash = "dictionary_hash",
     NarrowArithmetic = "narrow_arithmetic",
     DenseGroups = "dense_groups",
     SmallRangeGroups = "small_range_groups",

@@ -9,6 +9,7 @@ use arrow::compute::take;
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use arrow_select::dictionary::garbage_collect_any_dictionary;
+use holdfast_columns::{copy, own_texts};
 
 pub fn compact(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     match array.data_type() {
@@ -30,7 +31,8 @@ pub fn without_slack(batch: &RecordBatch) -> Result<(RecordBatch, usize), ArrowE
         let own = own_bytes(column);
         let kept = match own {
             Some(own) if column.get_buffer_memory_size() <= 2 * own + 256 => column.clone(),
-            Some(_) if !matches!(column.data_type(), DataType::Utf8View | DataType::BinaryView) => all_rows(column)?,
+            Some(_) if let Some(texts) = column.as_string_view_opt() => Arc::new(own_texts(texts)),
+            Some(_) if *column.data_type() != DataType::BinaryView => copy(column)?,
             _ => compact(column)?,
         };
         bytes += kept.get_array_memory_size().max(own.unwrap_or(0));

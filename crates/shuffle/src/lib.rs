@@ -28,7 +28,7 @@ pub use bundle::{SaveError, read_directory, save_together};
 pub use compact::{compact, without_slack};
 pub use error::{Corrupt, ShuffleError};
 pub use format::{Body, Draft, Layout, Staging};
-pub use hash::hash_rows;
+pub use hash::{hash_rows, words_of_texts};
 pub use held::{HeldOutput, Outputs};
 pub use pages::{Page, PageLimits, PageObject, PageWriter, WrittenPages};
 pub use read::{Fetcher, Input, LinkMeter, Locations, Observer, RelayRecord, Reply, Transport};

@@ -10,10 +10,10 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use holdfast_columns::plain;
 use holdfast_functions::aggregate::{GroupCounts, group_extremes};
 use holdfast_protocol::Optimization;
 
+use super::distinct::DistinctCounts;
 use super::keys::{self, Keys};
 
 /// A table of this many groups still fits the core's own cache.
@@ -22,7 +22,7 @@ const CACHED_GROUPS: usize = 16_384;
 /// By this many groups it shows whether keys will come back.
 const TRIAL_GROUPS: usize = 100_000;
 
-/// Keys, and for each function its arguments, its state or its result. On their way in, the keys may be encoded.
+/// Keys, and for each function its arguments, its state or its result. The keys may be encoded.
 #[derive(Clone)]
 pub struct Rows {
     pub count: usize,
@@ -147,7 +147,6 @@ impl Grouping {
 
     /// Makes each row a group of its own.
     fn pass(&self, mut rows: Rows, terms: Terms) -> Result<Rows> {
-        rows.keys = rows.keys.iter().map(plain).collect::<Result<_, _>>()?;
         if let Terms::Arguments(filters) = terms {
             for ((accumulator, values), filter) in self.accumulators.iter().zip(&mut rows.values).zip(filters) {
                 *values = accumulator.convert_to_state(values, filter.as_ref().map(|filter| filter.as_boolean()))?;
@@ -188,6 +187,9 @@ fn accumulators(functions: &[Arc<AggregateFunctionExpr>]) -> Result<Vec<Box<dyn 
     let accumulator = |function: &Arc<AggregateFunctionExpr>| {
         if GroupCounts::can_run(function) {
             return Ok(Box::new(GroupCounts::default()) as _);
+        }
+        if let Some(counts) = DistinctCounts::of(function) {
+            return Ok(Box::new(counts) as _);
         }
         if let Some(extremes) = group_extremes(function) {
             return Ok(extremes);

@@ -3,36 +3,40 @@
 //! It takes every final aggregate that has to hold its groups, since DataFusion's can run out of memory while it spills,
 //! and the common partial ones.
 
+mod distinct;
 mod grouping;
 pub mod keys;
 mod overflow;
 mod sets;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::common::cast::as_boolean_array;
 use datafusion::execution::TaskContext;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, aggregate_expressions};
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::{ExecutionPlan, collect};
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_columns::plain;
+use holdfast_columns::{encoded_batch, plain};
 use holdfast_functions::aggregate::takes_narrow_decimals;
-use holdfast_plan::template::Exec;
+use holdfast_plan::template::{Exec, Expr};
 use holdfast_protocol::Optimization;
 
 use super::batches::{Batches, coalesced, sliced};
 use super::encoded::{self, Expressions, Form};
 use super::spill;
 use super::stand_in::{self, with_inputs};
+use distinct::DistinctCounts;
 use grouping::{Grouping, Rows, Terms};
 use overflow::Overflow;
 use sets::Sets;
 
 /// For every aggregate with keys, though some are then left to DataFusion.
-pub fn stand_in(operator: &Exec) -> Option<stand_in::Run> {
+pub fn stand_in(operator: &Exec) -> Option<stand_in::RunInForm> {
     let aggregate = operator.downcast_ref::<AggregateExec>().filter(|it| !it.group_expr().expr().is_empty())?;
     if !is_ours(aggregate) {
         return Some(by_datafusion());
@@ -41,13 +45,24 @@ pub fn stand_in(operator: &Exec) -> Option<stand_in::Run> {
 }
 
 /// For an aggregate without keys. A dynamic filter may pass that, so it is taken over later than the others.
-pub fn stand_in_without_keys(operator: &Exec) -> Option<stand_in::Run> {
-    operator.is::<AggregateExec>().then(by_datafusion)
+pub fn stand_in_without_keys(operator: &Exec) -> Option<stand_in::RunInForm> {
+    let aggregate = operator.downcast_ref::<AggregateExec>()?;
+    // Other functions have quicker accumulators for one group than for many, or publish such a filter.
+    let has_only_totals = aggregate
+        .aggr_expr()
+        .iter()
+        .all(|function| takes_narrow_decimals(function) && !function.field().data_type().is_floating());
+    let takes_rows = matches!(aggregate.mode(), AggregateMode::Partial | AggregateMode::Single);
+    let is_ours = has_only_totals
+        && takes_rows
+        && !aggregate.aggr_expr().is_empty()
+        && !aggregate.group_expr().has_grouping_set();
+    Some(if is_ours { run(usize::MAX) } else { by_datafusion() })
 }
 
 /// The operators beneath it still work on encoded columns.
-fn by_datafusion() -> stand_in::Run {
-    Arc::new(|operator, context| {
+fn by_datafusion() -> stand_in::RunInForm {
+    Arc::new(|operator, context, _| {
         let input = encoded::decoded(Arc::clone(operator.children()[0]));
         Ok(with_inputs(Arc::clone(operator), vec![input])?.execute(0, context)?.boxed())
     })
@@ -56,18 +71,18 @@ fn by_datafusion() -> stand_in::Run {
 /// Runs a partial aggregate until it holds `groups` groups, and gives those. It is ours whatever its keys, so that it
 /// tells groups apart exactly as the final aggregate does.
 pub fn any_groups(partial: Exec, groups: usize) -> Exec {
-    stand_in::in_place_of(partial, run(groups))
+    stand_in::in_any_form(partial, run(groups))
 }
 
-fn run(enough_groups: usize) -> stand_in::Run {
-    Arc::new(move |operator, context| {
+fn run(enough_groups: usize) -> stand_in::RunInForm {
+    Arc::new(move |operator, context, form| {
         let aggregate = operator.downcast_ref::<AggregateExec>().expect("it stands in only for an aggregate");
         let run = Run::new(Arc::new(aggregate.clone()), enough_groups, context)?;
         let steps = stream::try_unfold(Some(run), async |run| match run {
             Some(run) => run.step().await.map(Some),
             None => Ok(None),
         });
-        Ok(steps.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed())
+        Ok(form.of(steps.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed(), operator.schema()))
     })
 }
 
@@ -77,7 +92,9 @@ fn is_ours(aggregate: &AggregateExec) -> bool {
     match aggregate.mode() {
         AggregateMode::Partial => {
             keys.iter().all(|key| keys::is_supported(key.data_type()))
-                && aggregate.aggr_expr().iter().all(|f| f.groups_accumulator_supported() && f.order_bys().is_empty())
+                && aggregate.aggr_expr().iter().all(|f| {
+                    (f.groups_accumulator_supported() || DistinctCounts::of(f).is_some()) && f.order_bys().is_empty()
+                })
         }
         AggregateMode::Final | AggregateMode::Single => !groups.has_grouping_set(),
         _ => false,
@@ -89,10 +106,11 @@ struct Run {
     aggregate: Arc<AggregateExec>,
     context: Arc<TaskContext>,
     input: Batches,
-    /// The keys, and then for each function its FILTER, if it has one, and its arguments or its states.
+    /// The keys, each distinct FILTER, and each function's arguments or states.
     expressions: Expressions,
-    /// For each function, whether it has that FILTER, and how many expressions follow.
-    functions: Vec<(bool, usize)>,
+    filters: Range<usize>,
+    /// For each function, its place among those filters, and the numbers of its expressions.
+    functions: Vec<(Option<usize>, Range<usize>)>,
     grouping: Grouping,
     /// Once the table holds this many groups, the rest of the input is not read.
     enough_groups: usize,
@@ -109,17 +127,25 @@ impl Run {
         let reservation = spill::reservation("groups", &context);
         let sets = groups.has_grouping_set().then(|| Sets::new(&aggregate, &reservation)).transpose()?;
         let mut exprs = Vec::from_iter(groups.expr().iter().map(|(key, _)| Arc::clone(key)));
-        let mut functions = Vec::new();
-        let arguments = aggregate_expressions(aggregate.aggr_expr(), &mode, keys.len())?;
-        for (arguments, filter) in arguments.into_iter().zip(aggregate.filter_expr()) {
-            let filter = filter.clone().filter(|_| mode != AggregateMode::Final);
-            functions.push((filter.is_some(), arguments.len()));
-            exprs.extend(filter.into_iter().chain(arguments));
+        let place_of = |filter: &Option<Expr>| {
+            let filter = filter.as_ref().filter(|_| mode != AggregateMode::Final)?;
+            let known = exprs[keys.len()..].iter().position(|known| known == filter && !is_volatile(filter));
+            exprs.extend(known.is_none().then(|| Arc::clone(filter)));
+            known.or(Some(exprs.len() - keys.len() - 1))
+        };
+        let places = Vec::from_iter(aggregate.filter_expr().iter().map(place_of));
+        let (filters, mut functions) = (keys.len()..exprs.len(), Vec::new());
+        for (arguments, filter) in
+            aggregate_expressions(aggregate.aggr_expr(), &mode, keys.len())?.into_iter().zip(places)
+        {
+            functions.push((filter, exprs.len()..exprs.len() + arguments.len()));
+            exprs.extend(arguments);
         }
         let input = aggregate.input();
         Ok(Self {
             input: coalesced(encoded::execute(input, Arc::clone(&context), Form::Encoded)?, input.schema()),
             expressions: Expressions::new(exprs, input.schema(), &context),
+            filters,
             functions,
             grouping: Grouping::new(keys, aggregate.aggr_expr().to_vec(), partial, reservation)?,
             enough_groups,
@@ -151,7 +177,7 @@ impl Run {
         let grouped = match batch {
             Some(batch) if batch.num_rows() == 0 => None,
             Some(batch) => self.add(&batch)?,
-            None if !self.saw_rows && self.sets.is_some() => {
+            None if !self.saw_rows && (self.sets.is_some() || self.aggregate.group_expr().expr().is_empty()) => {
                 // The set of no columns has a group even now, and DataFusion knows what is in it.
                 let nothing = Arc::new(EmptyExec::new(self.aggregate.input().schema()));
                 return Ok((collect(with_inputs(self.aggregate, vec![nothing])?, self.context).await?, None));
@@ -171,7 +197,8 @@ impl Run {
     }
 
     fn batches(&self, rows: Rows) -> Result<Vec<RecordBatch>> {
-        let all = RecordBatch::try_new(self.aggregate.schema(), rows.into_columns())?;
+        let count = rows.count;
+        let all = encoded_batch(rows.into_columns(), count)?;
         Ok(Vec::from_iter(sliced(all, self.context.session_config().batch_size())))
     }
 
@@ -191,13 +218,13 @@ impl Run {
         if self.overflow.is_merging() {
             return self.grouping.add(self.overflow.states(batch), Terms::States);
         }
-        let (mut evaluated, mut exprs) = (self.expressions.over(batch)?, 0..);
-        let keys = exprs.by_ref().take(self.aggregate.group_expr().expr().len());
-        let keys = keys.map(|key| evaluated.of(key)).collect::<Result<_>>()?;
+        let mut evaluated = self.expressions.over(batch)?;
+        let keys = (0..self.filters.start).map(|key| evaluated.of(key)).collect::<Result<_>>()?;
+        let verdicts =
+            self.filters.clone().map(|filter| Ok(plain(&evaluated.of(filter)?)?)).collect::<Result<Vec<_>>>()?;
         let (mut values, mut filters) = (Vec::new(), Vec::new());
-        for (&(has_filter, arguments), function) in self.functions.iter().zip(self.aggregate.aggr_expr()) {
-            let filter = exprs.by_ref().take(has_filter.into()).next();
-            let filter = filter.map(|filter| Result::<_>::Ok(plain(&evaluated.of(filter)?)?)).transpose()?;
+        for ((filter, arguments), function) in self.functions.iter().zip(self.aggregate.aggr_expr()) {
+            let filter = filter.map(|place| Arc::clone(&verdicts[place]));
             // An argument may fail on the very rows that its FILTER leaves out.
             let wanted = filter.as_deref().map(as_boolean_array).transpose()?;
             let argument = |expr: usize| {
@@ -205,7 +232,7 @@ impl Run {
                 let argument = evaluated.flatten(argument)?;
                 Ok(if takes_narrow_decimals(function) { argument } else { plain(&argument)? })
             };
-            values.push(exprs.by_ref().take(arguments).map(argument).collect::<Result<_>>()?);
+            values.push(arguments.clone().map(argument).collect::<Result<_>>()?);
             filters.push(filter);
         }
         let is_final = *self.aggregate.mode() == AggregateMode::Final;

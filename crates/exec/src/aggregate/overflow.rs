@@ -9,6 +9,7 @@ use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
+use holdfast_columns::plain;
 
 use super::grouping::Rows;
 use crate::batches::{BATCH_ROWS, Batches, sliced};
@@ -44,7 +45,7 @@ impl Overflow {
     pub fn write(&mut self, states: Rows, context: &Arc<TaskContext>) -> Result<()> {
         self.widths = states.values.iter().map(Vec::len).collect();
         let (keys, options) = (states.keys.len(), RecordBatchOptions::new().with_row_count(Some(states.count)));
-        let columns = states.into_columns();
+        let columns = states.into_columns().iter().map(plain).collect::<Result<Vec<_>, _>>()?;
         let fields = columns.iter().map(|column| Field::new("", column.data_type().clone(), true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let buckets = self.buckets.get_or_insert_with(|| Buckets::new(Arc::clone(&schema), self.level, context));

@@ -5,7 +5,10 @@
 //! the same of their inputs. Any other operator ends the chain, and so never meets an encoded column.
 
 mod expressions;
+mod hashing;
 mod narrow;
+#[cfg(test)]
+mod trial;
 
 use std::sync::Arc;
 
@@ -24,6 +27,7 @@ use holdfast_protocol::Optimization;
 use holdfast_scan::ScanExec;
 
 pub use self::expressions::Expressions;
+pub use self::hashing::HashedTexts;
 use crate::batches::Batches;
 use crate::hash_join::ProbeExec;
 use crate::stand_in::{self, StandIn};

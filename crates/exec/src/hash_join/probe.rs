@@ -324,6 +324,9 @@ impl Picked {
 
 /// Each row that has a link, with the row that it links to. The loop has no branch to mispredict.
 fn first_pairs(links: &[Link]) -> (Vec<u32>, Vec<u32>) {
+    if !links.contains(&END) {
+        return (links.iter().map(|link| link - 1).collect(), (0..links.len() as u32).collect());
+    }
     let (mut table, mut probe, mut count) = (vec![0; links.len()], vec![0; links.len()], 0);
     for (row, link) in links.iter().enumerate() {
         (table[count], probe[count]) = (link.wrapping_sub(1), row as u32);

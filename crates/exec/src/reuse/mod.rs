@@ -27,12 +27,14 @@ use holdfast_plan::split::Split;
 use holdfast_plan::template::Exec;
 use holdfast_protocol::{Optimization, ReuseKey};
 use holdfast_scan::ScanExec;
+use holdfast_shuffle::without_slack;
 use parking_lot::Mutex;
 
 use self::groups::Groups;
 use self::recorder::Recorder;
 use crate::assemble::Assembler;
 use crate::batches::{Batches, conform};
+use crate::encoded::Form;
 use crate::hash_join::ProbeExec;
 use crate::union::ConcatExec;
 use crate::{DECODING, TaskCounters, leaf, stand_in};
@@ -123,7 +125,9 @@ impl Assembler {
             let next_group: stand_in::RunInForm = Arc::new(move |scan, _, form| {
                 let groups = groups.clone();
                 let rows = stream::poll_fn(move |context| groups.lock().poll_rows(context));
-                Ok(form.of(rows.then(stand_in::counted).boxed(), scan.schema()))
+                let rows = form.of(rows.then(stand_in::counted).boxed(), scan.schema());
+                // The reader of a plain scan may keep its batches, and must not keep the pages with them.
+                Ok(if form == Form::Plain { rows.map(|batch| Ok(without_slack(&batch?)?.0)).boxed() } else { rows })
             });
             Ok(Transformed::yes(stand_in::in_any_form(operator, next_group)))
         };

@@ -3,9 +3,9 @@
 //! A predicate on one column with few values, such as a date or a status, is evaluated once for each of those values, and
 //! rows are then tested by their codes alone.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use arrow::array::{ArrayRef, AsArray, NullArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{Array, ArrayRef, AsArray, NullArray, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -16,20 +16,26 @@ use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
 use datafusion::physical_expr::utils::collect_columns;
 use holdfast_protocol::Optimization;
 use holdfast_tables::error::external;
+use parking_lot::Mutex;
 
 use super::selection::{Remaining, Selection};
-use crate::parquet::block::{Block, ROWS_PER_VALUE, Rows};
+use crate::parquet::block::{Block, Meaning, ROWS_PER_VALUE, Rows};
 use crate::parquet::row_group::RowGroupReader;
 use crate::vector::append_set_bits;
 
 /// Small enough that the values which a filter works on stay in the processor's cache.
 const WINDOW_ROWS: usize = 8192;
 
+/// A dictionary, and which of its values pass, unless one makes the predicate fail.
+type Verdicts = (Weak<dyn Array>, Option<BooleanBuffer>);
+
 pub struct Predicate {
     pub expr: Arc<dyn PhysicalExpr>,
     columns: Vec<usize>,
     /// The scan's, with the columns that the filter does not use turned into NULLs, which cost nothing to make.
     schema: SchemaRef,
+    /// For the last dictionary that it has met. The blocks of a row group share theirs.
+    verdicts: Mutex<Option<Verdicts>>,
 }
 
 impl Predicate {
@@ -45,7 +51,7 @@ impl Predicate {
             )
         };
         let schema = Arc::new(Schema::new(read.fields().iter().enumerate().map(field).collect::<Vec<_>>()));
-        Self { expr: expr.clone(), columns, schema }
+        Self { expr: expr.clone(), columns, schema, verdicts: Mutex::default() }
     }
 
     pub fn columns(&self) -> &[usize] {
@@ -73,14 +79,24 @@ impl Predicate {
         if self.passes_all(reader, column, &block) {
             return Ok(true);
         }
-        let Some(domain) = block.domain(rows / ROWS_PER_VALUE).filter(|_| Optimization::DictionaryFilter.fires())
-        else {
+        if block.domain_size().is_none_or(|size| size > rows / ROWS_PER_VALUE)
+            || !Optimization::DictionaryFilter.fires()
+        {
             return Ok(false);
-        };
+        }
         // A value that makes the filter fail may be in no row, or only in rows that another filter drops first.
-        let values = domain.len();
-        let wanted =
-            reader.conform(column, || Ok(domain)).ok().and_then(|domain| self.passes(vec![domain], values).ok());
+        let evaluate = || {
+            let domain = reader.conform(column, || block.domain()).ok()?;
+            self.passes(vec![domain.clone()], domain.len()).ok()
+        };
+        let wanted = match &*block {
+            Block::Coded(_, Meaning::Entry(values)) => {
+                let (mut verdicts, own) = (self.verdicts.lock(), Arc::downgrade(values));
+                verdicts.take_if(|(known, _)| !known.ptr_eq(&own));
+                verdicts.get_or_insert_with(|| (own, evaluate())).1.clone()
+            }
+            _ => evaluate(),
+        };
         Ok(wanted.map(|wanted| remaining.keep_wanted(&block, &wanted)).is_some())
     }
 

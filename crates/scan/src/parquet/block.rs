@@ -7,17 +7,16 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, MutableArrayData, UInt32Array, make_array};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt32Array, make_array};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::compute::take;
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::error::ArrowError;
-use holdfast_columns::{gather, gather_plain, narrow_type, nulls_of, plain};
+use holdfast_columns::{copy, gather, gather_plain, narrow_type, nulls_of, own_texts, plain};
 use holdfast_tables::footer::{Footer, RowGroup};
 use holdfast_tables::leaves::map_leaf_values;
 use holdfast_tables::schema::canonical;
 
-use super::own_texts::own_texts;
 use crate::vector;
 
 /// A domain is worth evaluating if it has at most one value for this many rows.
@@ -223,14 +222,23 @@ impl Block {
         })
     }
 
-    /// The value of every code, in order, if there are at most `most`. Some may occur in no row.
-    pub fn domain(&self, most: usize) -> Option<ArrayRef> {
+    /// How many codes there are, if it has any.
+    pub fn domain_size(&self) -> Option<usize> {
         match self {
-            Self::Coded(_, meaning @ Meaning::Offset { greatest, has_nulls, .. }) if (*greatest as usize) < most => {
-                meaning.of((0..greatest + 1 + u32::from(*has_nulls)).collect()).ok()
+            Self::Coded(_, Meaning::Offset { greatest, has_nulls, .. }) => {
+                Some(*greatest as usize + 1 + usize::from(*has_nulls))
             }
-            Self::Coded(_, Meaning::Entry(values)) if values.len() <= most => plain(values).ok(),
+            Self::Coded(_, Meaning::Entry(values)) => Some(values.len()),
             _ => None,
+        }
+    }
+
+    /// The value of every code, in order. Some may occur in no row.
+    pub fn domain(&self) -> Result<ArrayRef, ArrowError> {
+        match (self, self.domain_size()) {
+            (Self::Coded(_, Meaning::Entry(values)), _) => plain(values),
+            (Self::Coded(_, offsets), Some(size)) => offsets.of((0..size as u32).collect()),
+            _ => unreachable!("a plain block has no domain"),
         }
     }
 
@@ -268,13 +276,6 @@ impl Block {
             _ => with_codes!(codes, codes => vector::keep_wanted(codes, wanted, keep)),
         }
     }
-}
-
-fn copy(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
-    let data = array.to_data();
-    let mut copy = MutableArrayData::new(vec![&data], false, data.len());
-    copy.try_extend(0, 0, data.len())?;
-    Ok(make_array(copy.freeze()))
 }
 
 fn widen<T: Copy + Into<u32>>(code: &T) -> u32 {
@@ -402,7 +403,10 @@ mod tests {
     fn wanting_values_of_the_domain_keeps_the_rows_that_have_them() {
         for array in samples() {
             let block = Block::new(array.clone());
-            let Some(domain) = block.domain(1 << 17) else { continue };
+            if block.domain_size().is_none_or(|size| size > 1 << 17) {
+                continue;
+            }
+            let domain = block.domain().unwrap();
             let values = block.take(&Rows::Run(0..array.len())).unwrap();
             let code = |row| (0..domain.len()).rfind(|code| *domain.slice(*code, 1) == *values.slice(row, 1)).unwrap();
             let rows = [0, 1, 7.min(array.len() - 1), array.len() - 1].map(|row| (row, code(row)));

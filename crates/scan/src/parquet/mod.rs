@@ -7,6 +7,5 @@ pub mod chunks;
 mod conform;
 pub mod decoder;
 pub mod dropped_parts;
-mod own_texts;
 pub mod pages;
 pub mod row_group;

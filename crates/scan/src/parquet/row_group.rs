@@ -347,9 +347,12 @@ impl RowGroupReader {
                 Optimization::EncodedColumns.record(1);
                 return Ok(coded(codes.of(rows), values));
             }
-            match narrow_type(self.file.columns[column].field.data_type()).and_then(|it| block.take_narrow(rows, &it)) {
+            let data_type = self.file.columns[column].field.data_type();
+            match narrow_type(data_type).and_then(|it| block.take_narrow(rows, &it)) {
                 Some(decimals) => decoding(&self.file.footer.file, || decimals),
-                None => self.conform(column, || block.take_owned(rows)),
+                // A slice of a list has all the elements of its block, which would make functions on it slow.
+                None if data_type.is_nested() => self.conform(column, || block.take_owned(rows)),
+                None => self.conform(column, || block.take(rows)),
             }
         };
         let arrays = columns.iter().map(array).collect::<Result<_>>()?;

@@ -101,7 +101,13 @@ pub fn keep_wanted<C: Copy + Into<u32>>(codes: &[C], wanted: &BooleanBuffer, fla
 
 fn keep_wanted_portably<C: Copy + Into<u32>>(codes: &[C], wanted: &BooleanBuffer, flags: &mut [u8]) {
     if !codes.is_empty() {
-        let table: Vec<u8> = wanted.iter().map(u8::from).collect();
+        // The product has a copy of the byte in each of its own, of which the mask leaves a different bit.
+        let spread = |byte: u8| {
+            (((u64::from(byte) * 0x0101_0101_0101_0101) & 0x8040_2010_0804_0201) + 0x7f7f_7f7f_7f7f_7f7f) >> 7
+                & 0x0101_0101_0101_0101
+        };
+        let table = Vec::from_iter(wanted.sliced().iter().map(|byte| spread(*byte).to_le_bytes()));
+        let table = &table.as_flattened()[..wanted.len()];
         flags.iter_mut().zip(codes).for_each(|(flag, code)| *flag &= table[(*code).into() as usize]);
     }
 }

@@ -8,9 +8,12 @@
 mod tests;
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, UnionArray};
-use arrow::buffer::NullBuffer;
+use arrow::array::{
+    Array, ArrayRef, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN, UInt64Array, UnionArray, make_view,
+};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
@@ -38,6 +41,12 @@ pub fn hash_rows(columns: &[ArrayRef], rows: usize) -> Result<Vec<u64>, ArrowErr
         },
     );
     Ok(hashes)
+}
+
+/// Numbers that [`hash_rows`] takes exactly as it would these texts. So a dictionary's texts need be read only once.
+pub fn words_of_texts(texts: &ArrayRef) -> Option<ArrayRef> {
+    let words = words_of_views(texts.as_string_view_opt()?);
+    Some(Arc::new(UInt64Array::new(words.into(), texts.nulls().cloned())))
 }
 
 /// A bijection in either argument, so two rows that differ in one word never collide.
@@ -72,8 +81,8 @@ fn absorb_column(array: &dyn Array, states: &mut [u64]) -> Result<(), ArrowError
         DataType::Binary => rows.absorb_bytes(|row| array.as_binary::<i32>().value(row)),
         DataType::LargeBinary => rows.absorb_bytes(|row| array.as_binary::<i64>().value(row)),
         DataType::FixedSizeBinary(_) => rows.absorb_bytes(|row| array.as_fixed_size_binary().value(row)),
-        DataType::Utf8View => rows.absorb(array.as_string_view().bytes_iter().map(xxh3_64)),
-        DataType::BinaryView => rows.absorb(array.as_binary_view().bytes_iter().map(xxh3_64)),
+        DataType::Utf8View => rows.absorb_words(&words_of_views(array.as_string_view()), |word| word),
+        DataType::BinaryView => rows.absorb_words(&words_of_views(array.as_binary_view()), |word| word),
         DataType::Dictionary(_, values) => return absorb_column(&cast(array, values)?, rows.states),
         DataType::RunEndEncoded(_, values) => return absorb_column(&cast(array, values.data_type())?, rows.states),
         other => match other.primitive_width() {
@@ -109,15 +118,25 @@ impl Rows<'_> {
 
     fn absorb_natives<T: ArrowNativeType>(self, array: &dyn Array, word: impl Fn(T) -> u64) {
         let data = array.to_data();
-        let values = &data.buffer::<T>(0)[..array.len()];
-        if self.nulls.is_some() {
-            return self.absorb(values.iter().map(|value| word(*value)));
-        }
+        self.absorb_words(&data.buffer::<T>(0)[..array.len()], word);
+    }
+
+    fn absorb_words<T: Copy>(self, values: &[T], word: impl Fn(T) -> u64) {
         Vectors::widest().run(
             #[inline(always)]
             || {
-                for (state, value) in self.states.iter_mut().zip(values) {
-                    *state = absorb(*state, word(*value));
+                let Some(nulls) = &self.nulls else {
+                    for (state, value) in self.states.iter_mut().zip(values) {
+                        *state = absorb(*state, word(*value));
+                    }
+                    return;
+                };
+                let chunks = self.states.chunks_mut(64).zip(values.chunks(64));
+                for ((states, values), valid) in chunks.zip(nulls.inner().bit_chunks().iter_padded()) {
+                    for (row, (state, value)) in states.iter_mut().zip(values).enumerate() {
+                        let word = word(*value);
+                        *state = absorb(*state, if valid >> row & 1 == 1 { word } else { NULL });
+                    }
                 }
             },
         );
@@ -125,8 +144,42 @@ impl Rows<'_> {
 
     fn absorb_bytes<'a>(self, value: impl Fn(usize) -> &'a [u8]) {
         let rows = self.states.len();
-        self.absorb((0..rows).map(|row| xxh3_64(value(row))));
+        self.absorb((0..rows).map(|row| word_of_bytes(value(row))));
     }
+}
+
+/// Bytes that fit a view are hashed as that view, which takes no branch on their length.
+fn word_of_bytes(bytes: &[u8]) -> u64 {
+    if bytes.len() > MAX_INLINE_VIEW_LEN as usize {
+        return xxh3_64(bytes);
+    }
+    let view = make_view(bytes, 0, 0);
+    word_of_inlined([view as u64, (view >> 64) as u64])
+}
+
+#[inline(always)]
+fn word_of_inlined([low, high]: [u64; 2]) -> u64 {
+    absorb(absorb(absorb(SEED, low), 0), high)
+}
+
+fn words_of_views<T: ByteViewType>(array: &GenericByteViewArray<T>) -> Vec<u64> {
+    let (views, mut words) = (array.views().inner().typed_data::<u64>().as_chunks().0, vec![0; array.len()]);
+    let has_long = Vectors::widest().run(
+        #[inline(always)]
+        || {
+            let mut long = 0;
+            for (word, view) in words.iter_mut().zip(views) {
+                *word = word_of_inlined(*view);
+                long |= u64::from(view[0] as u32 > MAX_INLINE_VIEW_LEN);
+            }
+            long != 0
+        },
+    );
+    if has_long {
+        let long = BooleanBuffer::collect_bool(views.len(), |row| views[row][0] as u32 > MAX_INLINE_VIEW_LEN);
+        long.set_indices().for_each(|row| words[row] = xxh3_64(array.value(row).as_ref()));
+    }
+    words
 }
 
 /// SQL has one zero and, for grouping, one NaN.

@@ -4,7 +4,7 @@ use arrow::array::*;
 use arrow::compute::cast;
 use arrow::datatypes::*;
 
-use super::hash_rows;
+use super::{hash_rows, words_of_texts};
 
 fn hash(array: impl Array + 'static) -> Vec<u64> {
     let rows = array.len();
@@ -45,12 +45,23 @@ fn golden_values() {
         416268668637181844,
         8287815236348630751,
         1962116058533624088,
-        4353589648151637384,
+        18442031359084765669,
         15992133660044644337,
         14078331186040500033,
-        13302103368154880218,
+        7298916947272336395,
     ];
     assert_eq!(actual, golden);
+}
+
+#[test]
+fn texts_of_every_length_hash_as_their_words_and_unlike_each_other() {
+    let text = |number: usize| (number % 97 != 5).then(|| format!("{:\0<1$}", number / 20, 4 + number % 20));
+    let (texts, views) = (StringArray::from_iter((0..9000).map(text)), StringViewArray::from_iter((0..9000).map(text)));
+    let (texts, views) = (texts.slice(3, 8990), views.slice(3, 8990));
+    let hashes = hash(texts.clone());
+    assert_eq!(hash(views.clone()), hashes);
+    assert_eq!(hash(words_of_texts(&(Arc::new(views) as ArrayRef)).unwrap()), hashes);
+    assert_eq!(std::collections::HashSet::<_>::from_iter(&hashes).len(), texts.len() - texts.null_count() + 1);
 }
 
 #[test]

@@ -14,8 +14,12 @@ const CORES_PER_ARENA: usize = 8;
 
 /// Read by jemalloc as the process starts. Huge pages are many times cheaper to fault in. There is one arena to begin
 /// with; `oversize_threshold` would add one that gives everything back at once.
+///
+/// A thread keeps a few freed blocks of up to the size of a batch's widest column. So the next batch takes no lock for its
+/// buffers, and gets ones that are still in the core's cache.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &u8 = &b"thp:always,narenas:1,bin_shards:1-4096:4,oversize_threshold:0\0"[0];
+static OPTIONS: &u8 =
+    &b"thp:always,narenas:1,bin_shards:1-4096:4,oversize_threshold:0,tcache_max:131072,tcache_nslots_large:8\0"[0];
 
 /// Keeps freed memory until [`release`]. By default it seeps back within seconds, and the next task faults it in again.
 pub fn keep_freed_memory() -> bool {

@@ -5,6 +5,7 @@ mod dense;
 mod digits;
 mod general;
 pub mod index;
+mod none;
 mod packed;
 mod slots;
 mod strings;
@@ -20,6 +21,7 @@ use holdfast_protocol::Optimization;
 use by_code::ByCode;
 use dense::Dense;
 use general::{General, general};
+use none::NoKeys;
 use packed::{Packed, lanes};
 use strings::Strings;
 
@@ -29,7 +31,7 @@ pub trait Keys: Send {
     fn intern(&mut self, columns: &[ArrayRef], rows: usize, groups: &mut Vec<usize>) -> Result<()>;
     fn len(&self) -> usize;
     fn bytes(&self) -> usize;
-    /// The keys of each group.
+    /// The keys of each group. They may be encoded.
     fn finish(self: Box<Self>) -> Result<Vec<ArrayRef>>;
 }
 
@@ -46,6 +48,7 @@ fn with_vectors(fields: &[FieldRef], vectors: Vectors) -> Result<Box<dyn Keys>> 
     let is_one_integer =
         matches!(fields, [only] if matches!(only.data_type(), DataType::Int32 | DataType::Int64 | DataType::Date32));
     let hashed: Box<dyn Keys> = match lanes(fields) {
+        _ if fields.is_empty() => Box::new(NoKeys::default()),
         _ if is_one_string => Box::new(Strings::default()),
         Some((lanes, ..=1)) => Box::new(Packed::<1>::new(lanes, vectors)),
         Some((lanes, 2)) => Box::new(Packed::<2>::new(lanes, vectors)),

@@ -10,7 +10,7 @@ use datafusion::arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, FieldRef, UInt32Type};
 use datafusion::common::{Result, resources_err};
-use holdfast_columns::{gather, plain};
+use holdfast_columns::{coded, gather, plain};
 use holdfast_interrupt::processor::{Vectors, prefetch};
 use holdfast_protocol::Optimization;
 
@@ -133,7 +133,7 @@ impl Lane {
             return Ok(cast(&column, &DataType::Boolean)?);
         }
         let Some((strings, _)) = self.strings else { return Ok(column) };
-        Ok(gather(&(Arc::new(strings.into_array()) as ArrayRef), column.as_primitive::<UInt32Type>().values())?)
+        Ok(coded(column.as_primitive::<UInt32Type>().values().clone(), Arc::new(strings.into_array())))
     }
 }
 

@@ -77,7 +77,7 @@ fn equal_keys_get_one_group_and_come_back() {
             }
             assert_eq!((groups.len(), table.len()), (rows, expected.len()));
         }
-        let keys = table.finish().unwrap();
+        let keys = Vec::from_iter(table.finish().unwrap().iter().map(|key| plain(key).unwrap()));
         assert!(expected.iter().all(|(wanted, group)| key(&keys, *group) == *wanted), "seed {seed}");
     }
 }

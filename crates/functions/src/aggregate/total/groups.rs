@@ -36,8 +36,8 @@ impl GroupTotals {
         self.totals.resize(len, EMPTY);
         let terms = Terms::of(terms)?;
         // Subtotals do not tell which groups had no term at all.
-        let is_plain = wanted.is_none() && len <= FEW_GROUPS && !self.totals.iter().any(|total| is_marked(*total));
-        let subtotals = is_plain.then(|| terms.subtotals(groups, len)).flatten();
+        let is_plain = len <= FEW_GROUPS && !self.totals.iter().any(|total| is_marked(*total));
+        let subtotals = is_plain.then(|| terms.subtotals(groups, wanted, len)).flatten();
         let overflowed = match terms {
             Terms::Narrow(terms) => add_terms(&mut self.totals, groups, &terms, wanted, subtotals),
             Terms::Wide(terms) => add_terms(&mut self.totals, groups, &terms, wanted, subtotals),
@@ -90,7 +90,7 @@ fn add_terms<T: Copy + Into<i128>>(
 }
 
 pub(super) fn count_rows(counts: &mut [i64], groups: &[usize], wanted: Option<&NullBuffer>) {
-    match wanted.is_none().then(|| subtotals::counts(groups, counts.len())).flatten() {
+    match subtotals::counts(groups, wanted, counts.len()) {
         Some(rows) => counts.iter_mut().zip(rows).for_each(|(count, rows)| *count += rows),
         None => update_states(counts, groups, groups, wanted, |count, _| *count += 1),
     }

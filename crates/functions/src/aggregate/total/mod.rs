@@ -183,10 +183,10 @@ impl Terms {
         Self::Narrow(values.iter().map(|&value| value.into()).collect())
     }
 
-    fn subtotals(&self, groups: &[usize], len: usize) -> Option<subtotals::Subtotals> {
+    fn subtotals(&self, groups: &[usize], wanted: Option<&NullBuffer>, len: usize) -> Option<subtotals::Subtotals> {
         match self {
-            Self::Narrow(values) => subtotals::sums(groups, values, len),
-            Self::Wide(values) => subtotals::sums(groups, subtotals::as_words(values), len),
+            Self::Narrow(values) => subtotals::sums(groups, values, wanted, len),
+            Self::Wide(values) => subtotals::sums(groups, subtotals::as_words(values), wanted, len),
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use arrow::buffer::ScalarBuffer;
+use arrow::buffer::{NullBuffer, ScalarBuffer};
 
 use holdfast_interrupt::processor::Vectors;
 
@@ -65,9 +65,37 @@ pub fn as_words(terms: &ScalarBuffer<i128>) -> &[[i64; 2]] {
     terms.inner().typed_data().as_chunks().0
 }
 
-/// The sum for each of `len` groups. `None` if groups are too many, terms too large, or rows too few to gain anything.
-pub fn sums(groups: &[usize], terms: &[impl Term], len: usize) -> Option<Subtotals> {
-    sums_with(Vectors::widest(), groups, terms, len)
+/// The sum of the `wanted` rows for each of `len` groups. `None` if groups are too many, terms too large, or rows too few to
+/// gain anything.
+pub fn sums(groups: &[usize], terms: &[impl Term], wanted: Option<&NullBuffer>, len: usize) -> Option<Subtotals> {
+    /// So many rows cost as much here as one that is picked out by its bit.
+    const ROWS_PER_WANTED: usize = 8;
+    let vectors = Vectors::widest();
+    let Some(wanted) = wanted else { return sums_with(vectors, groups, terms, len) };
+    (len <= FEW_GROUPS && (wanted.len() - wanted.null_count()) * ROWS_PER_WANTED >= wanted.len()).then_some(())?;
+    sums_with(vectors, groups, &masked(vectors, terms, wanted)?, len)
+}
+
+/// The terms, with zero for those that are not wanted. `None` if a wanted one is too large.
+fn masked(vectors: Vectors, terms: &[impl Term], wanted: &NullBuffer) -> Option<Vec<i64>> {
+    let mut all = vec![0; terms.len()];
+    let excess = vectors.run(
+        #[inline(always)]
+        || {
+            let mut excess = 0;
+            for ((all, terms), bits) in
+                all.chunks_mut(64).zip(terms.chunks(64)).zip(wanted.inner().bit_chunks().iter_padded())
+            {
+                for (row, (own, term)) in all.iter_mut().zip(terms).enumerate() {
+                    let ((term, own_excess), mask) = (term.narrowed(), -((bits >> row & 1) as i64));
+                    *own = term & mask;
+                    excess |= own_excess & mask;
+                }
+            }
+            excess
+        },
+    );
+    (excess == 0).then_some(all)
 }
 
 /// The sum of all terms, on the same conditions.
@@ -87,8 +115,12 @@ pub fn sum(terms: &[impl Term]) -> Option<i64> {
 }
 
 /// The number of rows of each group, on the same conditions.
-pub fn counts(groups: &[usize], len: usize) -> Option<Subtotals> {
-    sums(groups, &vec![One; groups.len()], len)
+pub fn counts(groups: &[usize], wanted: Option<&NullBuffer>, len: usize) -> Option<Subtotals> {
+    if len == 1 {
+        let rows = groups.len() - wanted.map_or(0, NullBuffer::null_count);
+        return Some(std::array::from_fn(|group| if group == 0 { rows as i64 } else { 0 }));
+    }
+    sums(groups, &vec![One; groups.len()], wanted, len)
 }
 
 fn sums_with(vectors: Vectors, groups: &[usize], terms: &[impl Term], len: usize) -> Option<Subtotals> {
@@ -96,6 +128,7 @@ fn sums_with(vectors: Vectors, groups: &[usize], terms: &[impl Term], len: usize
         return None;
     }
     let (sums, excess) = match (len, vectors.lanes()) {
+        (1, _) => return sum(terms).map(|sum| std::array::from_fn(|group| if group == 0 { sum } else { 0 })),
         (..=4, 4..) => by_comparing::<4>(vectors, groups, terms),
         (..=8, 8..) => by_comparing::<8>(vectors, groups, terms),
         _ => by_indexing(groups, terms),
@@ -160,7 +193,16 @@ mod tests {
                 assert_eq!(sums_with(vectors, &groups, &narrow, len), expected, "{vectors:?}");
             }
             assert_eq!(sum(as_words(&terms)), expected.map(|sums| sums.iter().sum()));
-            assert_eq!(counts(&groups, len), Some(std::array::from_fn(|group| own(group).count() as i64)));
+            assert_eq!(counts(&groups, None, len), Some(std::array::from_fn(|group| own(group).count() as i64)));
+            // No extreme term is wanted, so none is in the way.
+            let wanted = NullBuffer::from_iter((0..1004).map(|row| row % 5 != 3)).slice(1, 1003);
+            let rows = |group| wanted.valid_indices().filter(|row| groups[*row] == group).collect::<Vec<_>>();
+            let expected = std::array::from_fn(|group| rows(group).iter().map(|row| terms[*row] as i64).sum());
+            assert_eq!(sums(&groups, as_words(&terms), Some(&wanted), len), Some(expected));
+            assert_eq!(
+                counts(&groups, Some(&wanted), len),
+                Some(std::array::from_fn(|group| rows(group).len() as i64))
+            );
         }
     }
 }

@@ -81,7 +81,7 @@ impl GroupsAccumulator for WideTotals {
         count_rows(&mut self.counts, groups, wanted.as_ref());
         let terms = Terms::of(&values[0])?;
         let add = |total: &mut i256, term| *total = total.wrapping_add(i256::from_i128(term));
-        match wanted.is_none().then(|| terms.subtotals(groups, len)).flatten() {
+        match terms.subtotals(groups, wanted.as_ref(), len) {
             Some(sums) => totals.iter_mut().zip(sums).for_each(|(total, sum)| add(total, sum.into())),
             None => update_states(totals, groups, &terms.widen(), wanted.as_ref(), add),
         }

@@ -1,9 +1,11 @@
 //! Parquet's mixture of repeated values and bit-packed ones, in which dictionary indices and NULLs are stored.
 
+use std::hint::select_unpredictable;
+
 use arrow::array::BooleanBufferBuilder;
+use arrow::datatypes::ToByteSlice;
 use arrow::util::bit_chunk_iterator::UnalignedBitChunk;
 use bytes::Bytes;
-
 use holdfast_columns::to_bits;
 
 use crate::vector::unpack;
@@ -96,6 +98,11 @@ impl Hybrid {
 
     /// Steps over the next `count` values, and gives how many of them are `max`. `None` if one is greater.
     pub fn count_max(&mut self, count: usize, max: u32) -> Option<usize> {
+        /// For so many values it pays to make their bits, since that takes no branch for each run.
+        const MANY: usize = 256;
+        if (self.bits, max) == (1, 1) && count >= self.values_left + MANY {
+            return self.read_bits(count, &mut BooleanBufferBuilder::new(count));
+        }
         let (mut found, mut greatest) = (0, 0);
         let mut note = |value: u32, times: usize| {
             (found, greatest) = (found + times * usize::from(value == max), greatest.max(value));
@@ -112,40 +119,57 @@ impl Hybrid {
 
     /// Like `count_max`, and also appends a bit for each value that says whether it is `max`.
     pub fn read_is_max(&mut self, count: usize, max: u32, are_max: &mut BooleanBufferBuilder) -> Option<usize> {
-        let (first, mut greatest, mut are_all_max) = (are_max.len(), 0, (self.bits, max) == (1, 1));
         if (self.bits, max) == (1, 1) {
-            let mut bits = BitWriter { builder: are_max, word: 0, bits: 0 };
-            self.advance(count, |this, step| match this.run {
-                Run::Repeated(value) => {
-                    (greatest, are_all_max) = (greatest.max(value), are_all_max && value == max);
-                    bits.repeat(value == max, step);
-                }
-                Run::Packed(start, skipped) => {
-                    are_all_max = false;
-                    bits.copy(&this.bytes[start..], skipped, step);
-                }
-            })?;
-            bits.flush();
-        } else {
-            let mut flags = Vec::new();
-            self.read(count, |values| match values {
-                Values::Repeated(value, count) => {
-                    greatest = greatest.max(value);
-                    are_max.append_n(count, value == max);
-                }
-                Values::Each(values) => {
-                    greatest = values.iter().copied().fold(greatest, u32::max);
-                    flags.clear();
-                    flags.extend(values.iter().map(|value| u8::from(*value == max)));
-                    for (word, start) in to_bits(&flags).zip((0..flags.len()).step_by(64)) {
-                        are_max.append_word(word, (flags.len() - start).min(64));
-                    }
-                }
-            })?;
+            return self.read_bits(count, are_max);
         }
-        let found =
-            if are_all_max { count } else { UnalignedBitChunk::new(are_max.as_slice(), first, count).count_ones() };
-        (greatest <= max).then_some(found)
+        let (first, mut greatest, mut flags) = (are_max.len(), 0, Vec::new());
+        self.read(count, |values| match values {
+            Values::Repeated(value, count) => {
+                greatest = greatest.max(value);
+                are_max.append_n(count, value == max);
+            }
+            Values::Each(values) => {
+                greatest = values.iter().copied().fold(greatest, u32::max);
+                flags.clear();
+                flags.extend(values.iter().map(|value| u8::from(*value == max)));
+                for (word, start) in to_bits(&flags).zip((0..flags.len()).step_by(64)) {
+                    are_max.append_word(word, (flags.len() - start).min(64));
+                }
+            }
+        })?;
+        (greatest <= max).then(|| UnalignedBitChunk::new(are_max.as_slice(), first, count).count_ones())
+    }
+
+    /// [`Self::read_is_max`] for values of one bit, which is how a flat column's NULLs are stored.
+    fn read_bits(&mut self, count: usize, ones: &mut BooleanBufferBuilder) -> Option<usize> {
+        while self.values_left == 0 && count > 0 {
+            self.begin_run()?;
+        }
+        if matches!(self.run, Run::Repeated(1)) && self.values_left >= count {
+            self.values_left -= count;
+            ones.append_n(count, true);
+            return Some(count);
+        }
+        let (mut zeros, mut greatest) = (Zeros { words: vec![0; count / 64 + 2], end: 0 }, 0);
+        while zeros.end < count {
+            while self.values_left == 0 {
+                self.begin_run()?;
+            }
+            self.advance(self.values_left.min(count - zeros.end), |this, step| match this.run {
+                Run::Repeated(0) => (0..step).step_by(Zeros::STEP_BITS).for_each(|done| zeros.push(0, step - done)),
+                Run::Repeated(value) => (greatest, zeros.end) = (greatest.max(value), zeros.end + step),
+                Run::Packed(start, skipped) => (0..step).step_by(Zeros::STEP_BITS).for_each(|done| {
+                    zeros.push(word_at(&this.bytes[start..], skipped + done), step - done);
+                }),
+            })?;
+            if self.values_left == 0 {
+                self.next = zeros.push_short_runs(&self.bytes, self.next, count);
+            }
+        }
+        let found = count - zeros.words.iter().map(|word| word.count_ones() as usize).sum::<usize>();
+        zeros.words.iter_mut().for_each(|word| *word = !*word);
+        ones.append_packed_range(0..count, zeros.words.to_byte_slice());
+        (greatest <= 1).then_some(found)
     }
 
     /// Before each step, `visit` is told how many values of the current run it covers.
@@ -169,13 +193,7 @@ impl Hybrid {
         match self.run {
             Run::Repeated(value) => value,
             Run::Packed(start, skipped) => {
-                let bit = (skipped + ahead) * self.bits;
-                let bytes = &self.bytes[start + bit / 8..];
-                let word = match bytes.first_chunk() {
-                    Some(word) => u64::from_le_bytes(*word),
-                    None => bytes.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte)),
-                };
-                (word >> (bit % 8) & ((1 << self.bits) - 1)) as u32
+                (word_at(&self.bytes[start..], (skipped + ahead) * self.bits) & ((1 << self.bits) - 1)) as u32
             }
         }
     }
@@ -200,56 +218,107 @@ impl Hybrid {
     }
 }
 
-/// Gathers short runs of bits into whole words. Scattered NULLs make a run of every few rows, and the builder takes as long
-/// to start on one as to append hundreds of bits.
-struct BitWriter<'a> {
-    builder: &'a mut BooleanBufferBuilder,
-    /// Its lowest `bits` have yet to be appended, and the others are zero.
-    word: u64,
-    bits: usize,
+/// At least 56 bits from this one on. Those past the end are zero.
+fn word_at(bytes: &[u8], bit: usize) -> u64 {
+    let bytes = &bytes[bit / 8..];
+    let word = match bytes.first_chunk() {
+        Some(word) => u64::from_le_bytes(*word),
+        None => bytes.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte)),
+    };
+    word >> (bit % 8)
 }
 
-impl BitWriter<'_> {
+/// A bit for each value of one bit that is zero. So a run of ones, which is most of a column, only moves the end.
+struct Zeros {
+    /// With one to spare.
+    words: Vec<u64>,
+    end: usize,
+}
+
+impl Zeros {
     /// One load of eight bytes holds so many bits, wherever in a byte they start.
     const STEP_BITS: usize = 56;
-    const LONG_RUN: usize = 1024;
 
-    #[inline(always)]
-    fn push(&mut self, word: u64, count: usize) {
-        let word = word & ((1 << count) - 1);
-        (self.word, self.bits) = (self.word | word << self.bits, self.bits + count);
-        if self.bits >= 64 {
-            self.builder.append_word(self.word, 64);
-            self.bits -= 64;
-            self.word = word >> (count - self.bits);
-        }
-    }
-
-    fn flush(&mut self) -> &mut BooleanBufferBuilder {
-        if self.bits > 0 {
-            self.builder.append_word(std::mem::take(&mut self.word), std::mem::take(&mut self.bits));
-        }
-        self.builder
+    /// Appends the lowest `count` of these values, but at most `STEP_BITS`.
+    fn push(&mut self, values: u64, count: usize) {
+        let count = count.min(Self::STEP_BITS);
+        Self::set(&mut self.words, self.end, !values & ((1 << count) - 1));
+        self.end += count;
     }
 
     #[inline(always)]
-    fn repeat(&mut self, bit: bool, count: usize) {
-        if count >= Self::LONG_RUN {
-            return self.flush().append_n(count, bit);
+    fn set(words: &mut [u64], at: usize, zeros: u64) {
+        words[at / 64] |= zeros << (at % 64);
+        words[at / 64 + 1] |= zeros >> 1 >> (63 - at % 64);
+    }
+
+    /// Appends runs of ones and short packed runs, from the one at `next` on, for as long as they end within `count`
+    /// values. Gives where the first other run starts.
+    ///
+    /// Scattered NULLs make a run of every few rows, whose kind and length cannot be predicted. So no branch asks for them.
+    fn push_short_runs(&mut self, bytes: &[u8], mut next: usize, count: usize) -> usize {
+        let (words, mut end) = (&mut self.words[..], self.end);
+        while let Some(run) = bytes[next..].first_chunk::<16>() {
+            let run = u128::from_le_bytes(*run);
+            let (head, has_second_byte) = (run as usize, run as usize >> 7 & 1);
+            let header = head & 0x7f | head >> 1 & 0x3f80 & has_second_byte.wrapping_neg();
+            let (is_packed, length) = (header & 1 == 1, header >> 1);
+            let payload = select_unpredictable(has_second_byte == 1, (run >> 16) as u64, (run >> 8) as u64);
+            let (values, payload_bytes) = select_unpredictable(is_packed, (8 * length, length), (length, 1));
+            let is_short = select_unpredictable(is_packed, values <= Self::STEP_BITS, payload as u8 == 1);
+            if !is_short | (head & 0x8080 == 0x8080) | (end + values > count) {
+                break;
+            }
+            Self::set(words, end, select_unpredictable(is_packed, !payload & ((1 << (values % 64)) - 1), 0));
+            (end, next) = (end + values, next + 1 + has_second_byte + payload_bytes);
         }
-        for done in (0..count).step_by(Self::STEP_BITS) {
-            self.push(u64::from(bit).wrapping_neg(), (count - done).min(Self::STEP_BITS));
+        self.end = end;
+        next
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn bits_come_back_from_runs_of_any_kind_and_length_in_reads_of_any_length() {
+        let random = &mut ChaCha8Rng::seed_from_u64(1);
+        for longest in [3, 9, 70, 20_000].repeat(20) {
+            let (mut bytes, mut expected) = (Vec::new(), Vec::new());
+            for _ in 0..random.random_range(1..60) {
+                let (length, is_packed) = (random.random_range(0..longest), random.random_bool(0.5));
+                let mut header: usize = length * 2 + usize::from(is_packed);
+                while header >= 0x80 {
+                    bytes.push(header as u8 | 0x80);
+                    header >>= 7;
+                }
+                let payload = Vec::from_iter((0..if is_packed { length } else { 1 }).map(|_| match is_packed {
+                    true => random.random(),
+                    false => u8::from(random.random_bool(0.8)),
+                }));
+                match is_packed {
+                    true => expected.extend((0..8 * length).map(|bit| payload[bit / 8] >> (bit % 8) & 1 == 1)),
+                    false => expected.extend(std::iter::repeat_n(payload[0] == 1, length)),
+                }
+                bytes.extend([header as u8].into_iter().chain(payload));
+            }
+            let (mut levels, mut read) = (Hybrid::new(1, bytes.into()).unwrap(), BooleanBufferBuilder::new(0));
+            while read.len() < expected.len() {
+                let wanted = &expected[read.len()..][..random.random_range(0..=expected.len() - read.len())];
+                let ones = wanted.iter().filter(|bit| **bit).count();
+                assert_eq!(levels.read_is_max(wanted.len(), 1, &mut read), Some(ones));
+            }
+            assert!(read.finish().iter().eq(expected) && levels.read_is_max(1, 1, &mut read).is_none());
         }
     }
 
-    #[inline(always)]
-    fn copy(&mut self, bytes: &[u8], first: usize, count: usize) {
-        let end = first + count;
-        for at in (first..end).step_by(Self::STEP_BITS) {
-            let Some(word) = bytes[at / 8..].first_chunk() else {
-                return self.flush().append_packed_range(at..end, bytes);
-            };
-            self.push(u64::from_le_bytes(*word) >> (at % 8), (end - at).min(Self::STEP_BITS));
-        }
+    #[test]
+    fn a_repeated_level_that_is_too_great_is_refused() {
+        let runs = [&[4, 1, 4, 2][..], &[4, 1].repeat(20)].concat();
+        assert_eq!(Hybrid::new(1, runs.into()).unwrap().read_is_max(30, 1, &mut BooleanBufferBuilder::new(0)), None);
     }
 }
