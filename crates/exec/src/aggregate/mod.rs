@@ -142,8 +142,10 @@ impl Run {
             exprs.extend(arguments);
         }
         let input = aggregate.input();
+        let batches = encoded::execute(input, Arc::clone(&context), Form::Encoded)?;
         Ok(Self {
-            input: coalesced(encoded::execute(input, Arc::clone(&context), Form::Encoded)?, input.schema()),
+            // Without keys a batch costs little, and its rows may be huge texts of which only the lengths are wanted.
+            input: if keys.is_empty() { batches } else { coalesced(batches, input.schema()) },
             expressions: Expressions::new(exprs, input.schema(), &context),
             filters,
             functions,

@@ -19,11 +19,13 @@ use crate::broadcast::Charged;
 use crate::hash_join::Table;
 
 const ROWS: usize = 512 * 8192;
-const SQL: &str = "SELECT d_number, d_text, i_text, s_text, count(*), sum(paid) FROM sales \
-    JOIN i ON i_key = item JOIN s ON s_key = store JOIN d ON d_key = day GROUP BY 1, 2, 3, 4";
+const SQL: &str = "SELECT d_number, d_text, i_text, s_text, count(*), sum(paid) FROM d JOIN (s JOIN (i \
+    JOIN sales ON i_key = item) ON s_key = store) ON d_key = day GROUP BY 1, 2, 3, 4";
 
 async fn plan(has_dictionaries: bool, is_ours: bool) -> Exec {
-    let session = SessionContext::new_with_config(SessionConfig::new().with_target_partitions(1));
+    let config = SessionConfig::new().with_target_partitions(1).set_bool("datafusion.optimizer.join_reordering", false);
+    let session = SessionContext::new_with_config(config);
+    session.remove_optimizer_rule("eliminate_cross_join");
     if is_ours {
         session.register_udaf((*holdfast_functions::aggregate::function("sum")).clone());
     }
