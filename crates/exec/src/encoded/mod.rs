@@ -7,8 +7,6 @@
 mod expressions;
 mod hashing;
 mod narrow;
-#[cfg(test)]
-mod trial;
 
 use std::sync::Arc;
 

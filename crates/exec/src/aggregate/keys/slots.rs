@@ -10,6 +10,9 @@ pub struct Slots(Vec<u32>);
 /// What a row gets from an empty slot. No table has so many keys.
 const UNKNOWN: u32 = u32::MAX;
 
+/// Rare codes go on turning up long after the others, so rows without a new one are passed over this many at a time.
+const CHUNK_ROWS: usize = 64;
+
 impl Slots {
     pub fn new(count: usize) -> Self {
         Self(vec![0; count])
@@ -26,11 +29,15 @@ impl Slots {
         if !numbers.contains(&UNKNOWN) {
             return Ok(numbers);
         }
-        // Neither loop has a branch, since whether a row is new is hard to predict.
+        // No branch asks whether a single row is new, since that is hard to predict.
         let (mut unknown, mut count) = (vec![0; places.len()], 0);
-        for (row, number) in (0..).zip(&numbers) {
-            unknown[count] = row;
-            count += usize::from(*number == UNKNOWN);
+        for (start, chunk) in
+            (0..).step_by(CHUNK_ROWS).zip(numbers.chunks(CHUNK_ROWS)).filter(|it| it.1.contains(&UNKNOWN))
+        {
+            for (row, number) in (start..).zip(chunk) {
+                unknown[count] = row;
+                count += usize::from(*number == UNKNOWN);
+            }
         }
         unknown.truncate(count);
         let (mut firsts, mut count) = (vec![0; count], 0);

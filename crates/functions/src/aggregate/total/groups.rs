@@ -111,8 +111,20 @@ pub fn update_states<S, T: Copy>(
     wanted: Option<&NullBuffer>,
     mut update: impl FnMut(&mut S, T),
 ) {
-    if wanted.is_none() && size_of_val(states) <= CACHED_BYTES {
-        return groups.iter().zip(values).for_each(|(group, value)| update(&mut states[*group], *value));
+    if size_of_val(states) <= CACHED_BYTES {
+        let Some(wanted) = wanted else {
+            return groups.iter().zip(values).for_each(|(group, value)| update(&mut states[*group], *value));
+        };
+        for ((groups, values), mut rows) in
+            groups.chunks(64).zip(values.chunks(64)).zip(wanted.inner().bit_chunks().iter_padded())
+        {
+            while rows != 0 {
+                let row = rows.trailing_zeros() as usize;
+                update(&mut states[groups[row]], values[row]);
+                rows &= rows - 1;
+            }
+        }
+        return;
     }
     let visit = |row: usize| {
         // These rows take less work than those of a hash table, so it looks further ahead.
