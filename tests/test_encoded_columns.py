@@ -114,6 +114,12 @@ def test_answers_are_those_of_plain_values(client, tables, name, sql):
         assert sum((Counter(stage["optimizations"]) for stage in client.profile(result.id).stages), Counter())[name]
 
 
+def test_a_function_that_can_make_huge_values_is_left_to_the_rows(client):
+    result = client.query("SELECT rpad(colour, 14, '.'), count(*) FROM sales GROUP BY 1")
+    assert ("the colour 0..",) in [row[:1] for row in result.rows]
+    assert not any("dictionary_expression" in stage["optimizations"] for stage in client.profile(result.id).stages)
+
+
 @pytest.mark.parametrize(
     ("sql", "message"),
     [

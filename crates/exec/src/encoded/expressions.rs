@@ -23,9 +23,9 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
-use datafusion::physical_expr::DynamicFilterTracking;
 use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr::{DynamicFilterTracking, ScalarFunctionExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use holdfast_columns::{Coded, PerDictionary, coded, encoded_batch, flat, is_encoded, narrowed, plain};
 use holdfast_functions::kernel::bytes_of_rows;
@@ -149,7 +149,7 @@ impl Rewrite {
         let (mut parts, mut fields, mut known) = (Vec::new(), schema.fields().to_vec(), HashMap::new());
         let is_part = |node: &Expr| {
             let sources = || columns_of(node).into_iter().map(|column| shared.get(&column));
-            !node.is::<Column>() && matches!(sources().all_equal_value(), Ok(Some(_))) && !is_volatile(node)
+            !node.is::<Column>() && matches!(sources().all_equal_value(), Ok(Some(_))) && can_run_for_any_value(node)
         };
         let mut replace_part = |node: Expr| {
             if !is_part(&node) {
@@ -268,6 +268,15 @@ impl Values<'_> {
             empty => empty.insert(plain(self.flat[column].as_ref().unwrap_or(&self.columns[column]))?),
         }))
     }
+}
+
+/// A function whose result can be far larger than its arguments, as that of `repeat` is, could use up the task's memory for
+/// a value that no row has. The planner leaves those to the rows too, even for a constant.
+fn can_run_for_any_value(expr: &Expr) -> bool {
+    let is_left_to_rows = |node: &Expr| {
+        Ok(node.downcast_ref::<ScalarFunctionExpr>().is_some_and(|call| !call.fun().inner().should_evaluate_const(&[])))
+    };
+    !is_volatile(expr) && matches!(expr.exists(is_left_to_rows), Ok(false))
 }
 
 /// In order.
