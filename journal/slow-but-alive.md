@@ -62,5 +62,5 @@ about 60 scenarios of faults and three seeds. 20 were missed. Of the 13 that wer
 | Hangs that count like failures; more rounds for a common symptom; a peer's word that workers are missing; not asking a worker that is cut off | Kept, since no other rule covers them. They lack scenarios. |
 
 ## Limits
-Finding a slow worker takes 2 to 6 s, and queries pay for that time. If half of the workers are slow, that is the fleet's speed. A slow processor
+Finding a slow worker takes 2 to 6 s, and queries pay for that time. If half of the workers are slow, that is the fleet's speed. In a fleet of two, no link is blamed. A slow processor
 shows in predictions, and in no probe. The disk is judged only by whether it answers within a second. A query that moves little never shows a thin link.

@@ -67,11 +67,16 @@ impl Round {
             });
             let (before, after) = partners.split_at(turn % partners.len().max(1));
             let partners = after.iter().chain(before).filter(|(id, _)| *id != worker && check != SpeedCheck::None);
+            let mut link_partners: Vec<_> = partners.take(LINK_PARTNERS).cloned().collect();
+            // With one partner, either end may be the slow one. That can show a cure, but no fault.
+            if link_partners.len() < LINK_PARTNERS && health.slow.is_none() {
+                link_partners.clear();
+            }
             let examination = Examination {
                 round: number,
                 peers: peers.iter().filter(|(peer, _)| *peer != worker).cloned().collect(),
                 speed: check != SpeedCheck::None,
-                link_partners: partners.take(LINK_PARTNERS).cloned().collect(),
+                link_partners,
                 samples: samples.iter().map(|sample| sample.splits.clone()).collect(),
                 suspected: health.strikes > 0,
                 failed_sample,
