@@ -468,7 +468,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [Under heavy overload a coordinator accepts more queries than it can finish before their clients give up](promises-overload-is-refused-late.md)
 - **Open:** [While one user attacks a cluster, another's statements can take over half a minute](security-siege-slows-other-users.md)
 - **Open:** [An outer join or `EXISTS` on either of two keys tries every pair of rows if its condition may fail, and can run to the time limit](sql-outer-join-on-either-key.md)
-- **Open:** [An expiry can take minutes while its coordinators are lost every few seconds](writes-expiry-starts-its-check-anew.md)
 - [Failed writes by Trino's protocol locked their user out for an hour](clients-failed-writes-lock-their-user-out.md)
 - [A Python cursor that was used again waited behind its own unread results](clients-reused-cursor-waits-behind-itself.md)
 - [An etcd at its quota was never compacted, so the documented cure failed](cluster-full-etcd-is-not-compacted.md)
@@ -489,6 +488,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [With `queries_at_once = 2` and one query running, nothing else started](faults-12-queries-at-once-leaves-room.md)
 - [Submissions for a catalog that is down keep the same user's others waiting](faults-15-one-catalog-blocks-planning.md)
 - [A query whose large record the store refuses to give never ends, and cannot be cancelled](faults-16-unreadable-record.md)
+- [At `--unsaved-cap-bytes`, a query could wait for as long as another had better outputs to save](faults-cap-starves-a-query.md)
 - [A stage of few tasks never finished reading a scan that had outlived its workers](faults-few-readers-ask-for-every-output.md)
 - [Going back to an earlier release stalled a paused result](faults-going-back-stalls-a-result.md)
 - [A long query stood still for ever once one of two workers had a hung disk](faults-hung-attempts-fill-the-window.md)
@@ -543,6 +543,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A scan could hang if another failed or was cancelled while it loaded their shared equality deletes](tables-equality-deletes-deadlock.md)
 - [A statement at which its REST catalog failed every time never ended](writes-11-rest-keeps-failing.md)
 - [A committing write that its successor had no room for never ended](writes-commit-without-room-never-ends.md)
+- [An expiry can take minutes while its coordinators are lost every few seconds](writes-expiry-starts-its-check-anew.md)
 - [A write to a warehouse that may only be read was committing for ever if one read of its log failed](writes-failed-look-after-a-denial.md)
 - [A write to a warehouse whose bucket may only be read was committing for ever](writes-read-only-warehouse.md)
 - [A write with a request that is unaccounted for waits without end while its catalog takes no change](writes-wait-without-end.md)
@@ -566,13 +567,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [A subquery's item can raise an error for a row that is dropped only after a join, a union or a shared `WITH` query](sql-item-fails-for-a-row-that-is-dropped-later.md)
 - **Open:** [A valid Iceberg table fails with `CORRUPT_FILE` if Spark left its file totals too high, PyIceberg appended, and Spark's snapshots expired](tables-high-totals-after-expiry.md)
 - **Open:** [A grouping or join by the key that orders many small files runs in very few tasks, which costs time](tables-key-ranges-of-small-files.md)
-- **Open:** [A query can get nothing for a minute while some coordinators have lost the store and the catalog](writes-cut-off-coordinators-starve-a-write.md)
 - **Open:** [A server catalog that is down or denies a table fails the expiries of other catalogs](writes-down-catalog-stops-upkeep.md)
-- **Open:** [With vended credentials, a table that was dropped within the hour keeps the files that it had imported from being erased](writes-dropped-importer-keeps-files.md)
 - **Open:** [A write's unused files are not deleted if their table was dropped from a REST catalog and left metadata files behind](writes-garbage-beside-stray-metadata.md)
 - **Open:** [On a REST catalog without idempotency keys, a `RENAME` that ends with `COMMIT_UNKNOWN` can keep dbt from building its model for ten minutes](writes-lost-rename-holds-back-its-source.md)
 - **Open:** [`optimize` fails with `COMMIT_CONFLICT` if a `MERGE`, `UPDATE` or `DELETE` changes one of its files meanwhile](writes-optimize-beside-merge.md)
-- **Open:** [A `CREATE` that has waited for `--stall-seconds` fails if its REST catalog then throttles one request](writes-overdue-create-fails-at-one-throttle.md)
 - **Open:** [On a REST catalog, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)
 - **Open:** [A write that is taken over as it commits, and then fails, leaves its files for an hour or two, and after a denial its table's private name too](writes-private-name-awaits-a-lease.md)
 - **Open:** [In SeaweedFS's catalog, `DROP SCHEMA ... CASCADE` fails a query that is still reading one of its tables after 45 s](writes-seaweedfs-cascade-and-a-reader.md)
@@ -813,14 +811,17 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A `MERGE` that is sent just as a column is added gives `COMMIT_CONFLICT`](writes-column-added-while-planning.md)
 - [An erased row's partition value stays in a manifest if `optimize` changes the partitioning or applies equality deletes](writes-compaction-keeps-an-erased-partition.md)
 - [In SeaweedFS's catalog, several `CREATE TABLE`s at once can fail with `SCHEMA_NOT_FOUND`](writes-creates-at-once-miss-their-schema.md)
+- [On a slow ledger, a write got no try for a minute while some coordinators had lost the store and the catalog](writes-cut-off-coordinators-starve-a-write.md)
 - [Through REST, a coordinator that had lost the catalog could fail a statement that a peer would have made](writes-cut-off-owner-gives-up-early.md)
 - [A `timestamptz` default from before 1970, with a fraction of a second, fails every write to its table](writes-default-before-1970.md)
 - [A table that was still in its catalog, and whose folder had been deleted, stopped every deletion](writes-deleted-table-stops-deletion.md)
 - [The files of lost attempts stayed for good if the collector was denied their table for a while](writes-denial-leaves-lost-files.md)
 - [Through REST, a dropped table's files stayed for good if the storage or the coordinator failed just after the drop](writes-drop-forgets-its-files.md)
 - [A `DROP` through REST left outdated metadata files for good](writes-drop-leaves-outdated-metadata.md)
+- [With vended credentials, a table that was dropped within the hour keeps the files that it had imported from being erased](writes-dropped-importer-keeps-files.md)
 - [Dropping the key of live equality deletes left a table that Trino and Spark could not read](writes-dropped-key-of-equality-deletes.md)
 - [Dropping the last field that old files have of a row left a column that Trino and Spark could not read](writes-dropped-last-stored-field.md)
+- [`remove_orphan_files` was refused in the folder of a table that had been dropped within the hour](writes-dropped-table-refuses-orphans.md)
 - [An erased partition value stayed in the live manifest of a table that had been compacted](writes-earlier-compaction-keeps-a-partition.md)
 - [Another engine's append of no rows made a replacement fail with `COMMIT_CONFLICT`](writes-empty-append-fails-a-replacement.md)
 - [An erased partition's value stayed in a manifest if it had had a delete file, or the partitioning had changed](writes-erased-partition-stays-in-two-more-ways.md)
@@ -845,6 +846,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A NULL array from `IF` or `CASE` can be refused for a column whose elements are required](writes-null-array-with-null-elements.md)
 - [A write fails if one of its files stays open for longer than its vended credentials last](writes-open-file-outlives-its-credentials.md)
 - [Writers of different partitions conflict if the partition is a `time`, a `double`, or a bucket of a `uuid` or a decimal](writes-other-partitions-conflict.md)
+- [After an outage of the ledger, a statement failed if its REST catalog throttled one request](writes-overdue-create-fails-at-one-throttle.md)
 - [Through REST a `RENAME` in doubt ended with `COMMIT_UNKNOWN` if the cluster's own next statement moved or dropped its table](writes-own-statement-overtakes-a-rename.md)
 - [A write can fail early with `CATALOG_UNAVAILABLE` if its coordinator was paused during the commit](writes-owners-pause-counts-against-the-catalog.md)
 - [An expiry ended with `COMMIT_UNKNOWN` because another table had been denied for a moment](writes-passing-denial-fails-an-expiry.md)
@@ -866,5 +868,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [On SeaweedFS, `DROP SCHEMA ... CASCADE` dropped the tables and kept the schema after a takeover, or if a table had been moved out](writes-successor-cascades-unchecked.md)
 - [An expiry that its check held back was committed unchecked by its next owner](writes-successor-expires-unchecked.md)
 - [Through REST, a write to a version 1 table without a UUID is tried in vain, and fails as retryable](writes-table-without-a-uuid.md)
+- [A write that was refused for its expired id left an empty `_pending-` file for good](writes-ticket-of-an-expired-id.md)
 - [After an outage of a REST catalog, a write's private tag or name stayed for good, and its rows could not be erased](writes-unknown-commit-keeps-its-tag.md)
 - [A table that had broken long ago stopped the deletion of files that it could not have](writes-unreadable-table-stops-deletion.md)
