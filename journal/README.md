@@ -14,6 +14,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 | How is the ledger written? | A log for each query, in shared transactions (`635e356a`) | A log for each coordinator (`99352b1e`, removed by `fd122838`) | [ledger-writes.md](ledger-writes.md) |
 | Where does reused work live? | On two workers (`c48e5838`) | In packs in the store (`f616362a`, removed by `c48e5838`) | [partial-results.md](partial-results.md#where-entries-live) |
 | How are rows changed? | By delete files and vectors (`a488761f`) | By rewriting data files (`e4996158`, removed by `2ac21419`) | [changing-rows.md](changing-rows.md#delete-files-or-rewriting-data-files) |
+| How do codes pass between operators? | Between our own, on request (`1172324f`) | As dictionary types of the plan, through DataFusion's (`16ed5d99`, removed by `cf2c5af0`) | [encoded-columns.md](encoded-columns.md#through-datafusions-operators-or-between-our-own) |
 
 ## Bugs
 [Each has an entry of its own](bugs/README.md), with its cause, its fix and its test.
@@ -154,6 +155,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [The cliffs, the scans' tails and the ledger's window, timed together](cliffs-tails-and-overload-timed.md)
 - [`count`, `min` and `max` from manifests](summary-rows.md)
 - [Snappy was still a quarter of TPC-H](vector-decoding.md)
+- [Values are made last](encoded-columns.md)
 - [Hash tables of cache-line buckets](hash-buckets.md)
 - [Idle cores, and why row groups are not cut](idle-cores.md)
 - [Recovery, the ledger, planning on workers, the scan and `MERGE`, timed together](redesigns-timed.md)

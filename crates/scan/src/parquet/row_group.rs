@@ -351,7 +351,10 @@ impl RowGroupReader {
             match narrow_type(data_type).and_then(|it| block.take_narrow(rows, &it)) {
                 Some(decimals) => decoding(&self.file.footer.file, || decimals),
                 // A slice of a list has all the elements of its block, which would make functions on it slow.
-                None if data_type.is_nested() => self.conform(column, || block.take_owned(rows)),
+                // Scattered texts would each miss the cache, and a copy overlaps those misses where a function does not.
+                None if data_type.is_nested() || matches!(rows, Rows::Picked(_)) => {
+                    self.conform(column, || block.take_owned(rows))
+                }
                 None => self.conform(column, || block.take(rows)),
             }
         };
