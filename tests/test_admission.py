@@ -7,10 +7,12 @@ import pytest
 
 from harness import Client, Cluster
 from harness.cluster.security import Security
+from harness.known_issues import Submission
 
 MAX_RUNNING, MAX_QUEUED, SENDERS = 2, 20, 8
 COUNT = "SELECT count(*) FROM orders WHERE o_totalprice > 1000"
 ENDLESS = "SELECT max(value % 7) FROM generate_series(1, 1000000000000)"
+WORK = "SELECT max(value % {}) FROM generate_series(1, 50000000)"
 
 
 def new_path() -> str:
@@ -73,3 +75,12 @@ def test_a_user_with_nothing_queued_passes_a_full_queue(cluster, security, histo
 
     # Had one of hers taken the place, his would never run.
     tpch_oracle.check(COUNT, bob.result(bobs.json()["id"]))
+
+
+def test_a_burst_of_sixty_times_the_longest_wait_is_refused_in_part(new_cluster, tables):
+    settings = {"longest_wait_seconds": "1,1,1", "reuse": "off"}
+    cluster = new_cluster(tables, coordinator=settings, worker={"cores": 1}).start(1, 1)
+    client = cluster.client()
+    cpu_ms = min(client.status(client.query(WORK.format(n)).id)["stats"]["cpu_ms"] for n in (2, 3))
+    burst = [Submission(cluster.urls()[0], WORK.format(4 + n)) for n in range(min(60_000 // cpu_ms, 900))]
+    assert {submission.wait() for submission in burst} == {201, 429}

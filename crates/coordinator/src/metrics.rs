@@ -145,6 +145,7 @@ pub struct Snapshot {
     slots: u32,
     risk: Risk,
     wanted_workers: u32,
+    wanted_cores: u32,
     admits: [(Class, bool); 2],
     backlogs: [(Lane, usize); 3],
 }
@@ -158,6 +159,7 @@ impl Snapshot {
             slots: scheduler.total_slots(),
             risk: scheduler.risk(),
             wanted_workers: scheduler.wanted_workers(),
+            wanted_cores: scheduler.wanted_cores(),
             admits: [Class::Dashboard, Class::Adhoc]
                 .map(|class| (class, scheduler.admits(class) && !scheduler.is_overloaded(class.into()))),
             backlogs: Lane::ALL.map(|lane| (lane, scheduler.backlog(lane).as_secs() as usize)),
@@ -199,6 +201,8 @@ impl Snapshot {
         }
         let wanted = ConstGauge::new(i64::from(self.wanted_workers));
         registry.register("wanted_workers", "The workers that the present and queued work call for", wanted);
+        let wanted = ConstGauge::new(i64::from(self.wanted_cores));
+        registry.register("wanted_cores", "The cores that the present and queued work call for", wanted);
         registry.register("unsaved_bytes", "Outputs held by a worker alone", ConstGauge::new(unsaved_bytes as i64));
     }
 }

@@ -146,9 +146,15 @@ pub struct Settings {
     #[arg(long, value_name = "MS", default_value_t = defaults().long_after.as_millis() as u64)]
     pub long_after_ms: u64,
 
-    /// For the dashboard, ad hoc and long lanes: a query that could not start within this is refused with 429.
-    #[arg(long, value_name = "D,A,L", default_value = "60,120,3600", value_parser = three_numbers)]
+    /// For the dashboard, ad hoc and long lanes: under a lasting overload, a query that could not start within this is
+    /// refused with 429. A burst may queue for six times as long, up to 45 s.
+    #[arg(long, value_name = "D,A,L", default_value = "10,20,3600", value_parser = three_numbers)]
     pub longest_wait_seconds: [u64; 3],
+
+    /// How many workers an autoscaler may bring the fleet to. Queries wait for them instead of being refused, for up to
+    /// --stall-seconds.
+    #[arg(long, value_name = "N", default_value_t = defaults().max_workers)]
+    pub max_workers: u32,
 
     // Gains rights by table and column. That is no gain to measure, and its cost was measured only together with users
     // and TLS (journal/speed-until-0.2.md). Off because only the operator knows the rules. Turn it on when not every
@@ -284,6 +290,7 @@ impl Settings {
             max_running_adhoc: self.max_running_adhoc,
             long_after: Duration::from_millis(self.long_after_ms),
             longest_wait: self.longest_wait_seconds.map(Duration::from_secs),
+            max_workers: self.max_workers,
             max_queued: self.max_queued,
             recovery_bytes_per_s: self.recovery_bytes_per_s,
             overlap_after: Duration::from_millis(self.overlap_after_ms),

@@ -45,6 +45,10 @@ pub struct Query {
     pub shape: Shape,
     pub planned_for: Time,
     pub acknowledged: bool,
+    /// Whether its client tries again after a refusal.
+    pub insists: bool,
+    /// The longest wait that a refusal has asked of it.
+    pub retry_after: Option<Duration>,
     /// Whether its client waits for its pages.
     pub is_read: bool,
     pub pages: Vec<Page>,
@@ -79,6 +83,10 @@ impl Query {
         self.executions.all().next().is_some() || !self.launches.is_empty()
     }
 
+    pub fn is_given_up(&self) -> bool {
+        !self.insists && self.retry_after.is_some()
+    }
+
     pub fn note_queued(&mut self, now: Time) {
         self.queued_until = now;
         if !self.has_begun() {
@@ -110,6 +118,8 @@ impl World {
             shape,
             planned_for: self.now + after,
             acknowledged: false,
+            insists: true,
+            retry_after: None,
             is_read: true,
             pages: Vec::new(),
             ended: None,
@@ -136,7 +146,7 @@ impl World {
 
     pub(crate) fn at_client(&mut self, query: QueryIndex, event: Event) {
         match event {
-            Event::Submit if !self.queries[query].acknowledged => {
+            Event::Submit if !self.queries[query].acknowledged && !self.queries[query].is_given_up() => {
                 if let Some(coordinator) = self.any_coordinator() {
                     let delay = self.settings.planning.mul_f64(self.random.factor(0.3));
                     self.tell_coordinator(coordinator, delay, coordinator::Event::Submit(query));
@@ -158,6 +168,12 @@ impl World {
             }
             Event::Read => self.read_pages(query),
         }
+    }
+
+    pub(crate) fn note_refusal(&mut self, query: QueryIndex, retry_after: Duration) {
+        let state = &mut self.queries[query];
+        self.open_queries -= usize::from(!state.insists && !state.is_given_up());
+        state.retry_after = state.retry_after.max(Some(retry_after));
     }
 
     /// The client's request has been waiting for this.

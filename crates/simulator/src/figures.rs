@@ -16,6 +16,7 @@ impl World {
         let mut figures: Figures = self.counters().iter().map(|(it, count)| (it.name().into(), count as f64)).collect();
         figures.extend(self.outcomes());
         figures.extend(self.latencies());
+        figures.extend(self.admission());
         figures.extend(self.costs().into_iter().chain(self.takeovers()).map(|(name, value)| (name.into(), value)));
         figures.extend(self.queries.first().map(stages).unwrap_or_default());
         figures
@@ -30,10 +31,11 @@ impl World {
         counts.map(|(name, count)| (name.into(), count as f64)).collect()
     }
 
-    /// In seconds, from the planned submit to the last page. A query that is not complete takes for ever.
+    /// In seconds, from the planned submit to the last page. A query that is not complete takes for ever, unless
+    /// its client gave up at a refusal.
     fn latencies(&self) -> Vec<(String, f64)> {
         let mut by_label = BTreeMap::<&str, Vec<f64>>::new();
-        for (index, query) in self.queries.iter().enumerate() {
+        for (index, query) in self.queries.iter().enumerate().filter(|(_, it)| !it.is_given_up()) {
             let complete = self.ledger.log(QueryIndex(index)).is_some_and(|log| log.state() == QueryState::Complete);
             let took = query.ended.filter(|_| complete).map(|ended| (ended - query.planned_for).as_secs_f64());
             by_label.entry(&query.shape.label).or_default().push(took.unwrap_or(f64::INFINITY));
@@ -46,6 +48,20 @@ impl World {
             figures.push((format!("{label}.mean"), times.iter().sum::<f64>() / times.len() as f64));
             for (name, share) in [("p50", 0.5), ("p95", 0.95), ("max", 1.0)] {
                 figures.push((format!("{label}.{name}"), percentile(share)));
+            }
+        }
+        figures
+    }
+
+    fn admission(&self) -> Figures {
+        let schedulers = self.live_coordinators().filter_map(|index| self.coordinators[index].scheduler.as_ref());
+        let wanted = schedulers.map(|it| it.wanted_workers()).max().unwrap_or(0);
+        let longest = self.queries.iter().filter_map(|it| it.retry_after).max().unwrap_or_default();
+        let mut figures =
+            Figures::from([("wanted_workers".into(), wanted.into()), ("retry_after_s".into(), longest.as_secs_f64())]);
+        for query in &self.queries {
+            for (name, counts) in [("refused", query.retry_after.is_some()), ("ended", query.ended.is_some())] {
+                *figures.entry(format!("{}.{name}", query.shape.label)).or_default() += f64::from(counts);
             }
         }
         figures

@@ -169,9 +169,11 @@ impl Driver {
     }
 
     /// The fleet to plan a new query for, unless that is refused.
-    pub async fn admit(&self, class: Class, user: String, shape: Shape) -> Result<Fleet, Refusal> {
-        self.ask(move |engine, _| engine.scheduler.refusal(class, &user, shape).map_or_else(|| Ok(engine.fleet()), Err))
-            .await
+    pub async fn admit(&self, id: QueryId, class: Class, user: String, shape: Shape) -> Result<Fleet, Refusal> {
+        self.ask(move |engine, _| {
+            engine.scheduler.handle_submission(&id, class, &user, shape).map_or_else(|| Ok(engine.fleet()), Err)
+        })
+        .await
     }
 
     async fn ask<T: Send + 'static>(&self, look: impl FnOnce(&mut Engine, Time) -> T + Send + 'static) -> T {

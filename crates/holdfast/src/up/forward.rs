@@ -12,7 +12,7 @@ use super::folder::Folder;
 use crate::settings::{is_given, is_switch};
 
 /// Options that `up` decides for each node.
-const DECIDED: [&str; 12] = [
+const DECIDED: [&str; 13] = [
     "listen",
     "advertise",
     "join",
@@ -20,6 +20,7 @@ const DECIDED: [&str; 12] = [
     "cores",
     "memory",
     "stable",
+    "max-workers",
     "supervisor",
     "ledger",
     "store",

@@ -197,6 +197,7 @@ async fn supervisors(
         own.push(format!("--added-catalog={}={}", warehouse::CATALOG, warehouse::url(&folder.warehouse())));
         own.extend(settings.coordinator_memory.iter().map(|bytes| format!("--memory={bytes}")));
         own.extend((index < settings.stable_coordinators).then(|| "--stable".into()));
+        own.extend(settings.max_workers.map(|most| format!("--max-workers={most}")));
         (Role::Coordinator, own)
     });
 

@@ -1,11 +1,12 @@
 //! What queries like this one have needed before.
 //!
 //! Bytes say little of a query's CPU time or of its result. A query that is taken for a small one overtakes its equals,
-//! and when many do so they all end at the last. But most queries are repeats, with other literals.
+//! and when many do so they all end at the last. But most queries are repeats, with other literals. One that is not is
+//! taken for what other new queries that read about as much have needed.
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::Acceptance;
+use holdfast_protocol::{Acceptance, Class};
 
 use crate::hash;
 
@@ -21,6 +22,12 @@ impl Shape {
         let outside_quotes = sql.split('\'').step_by(2).flat_map(str::bytes);
         let words = outside_quotes.filter(|byte| !byte.is_ascii_digit() && !byte.is_ascii_whitespace());
         Self(words.fold(hash::text(user), |hash, byte| hash::mix(hash, byte.into())))
+    }
+
+    /// Stands for all of the class's queries that had no history, and read about so many bytes or any number.
+    pub(super) fn of_new(class: Class, scan_bytes: Option<u64>) -> Self {
+        let magnitude = scan_bytes.map_or(0, |bytes| bytes.max(1).ilog(4) + 1);
+        Self(hash::mix(class as u64, magnitude.into()))
     }
 
     pub(super) fn of(acceptance: &Acceptance) -> Self {

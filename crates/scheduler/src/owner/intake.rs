@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use holdfast_protocol::{Class, ENGINE_VERSION, Heartbeat, Lane, NodeId, codec};
+use holdfast_protocol::{Class, ENGINE_VERSION, Heartbeat, Lane, NodeId, QueryId, Wait, codec};
 
-use super::Scheduler;
+use super::capacity::Sample;
 use super::history::Shape;
-use super::pressure::Demand;
+use super::pressure::{Demand, UserBacklog};
+use super::{Scheduler, Shared};
 use crate::Time;
 use crate::peers::{Company, Offered};
 
@@ -16,6 +17,8 @@ use crate::peers::{Company, Offered};
 const MAX_RUNNING_DASHBOARDS: usize = 4096;
 /// What a query is taken for until one like it has run.
 const UNKNOWN_WORK_US: u64 = 100_000;
+/// How stale the backlog may be by which a query is refused.
+const BACKLOG_EVERY: Duration = Duration::from_millis(200);
 /// In one heartbeat. The others follow as these are taken.
 const MOST_OFFERS: usize = 256;
 /// The queue is offered too if one in so many places is held by a query that is offered,
@@ -37,13 +40,24 @@ impl Scheduler {
         self.admissions[class as usize].waiting() < self.shared.settings.max_queued
     }
 
+    /// Like [`Self::refusal`], but work that is refused for want of workers counts as demand for more.
+    pub fn handle_submission(&mut self, id: &QueryId, class: Class, user: &str, shape: Shape) -> Option<Refusal> {
+        let (refusal, (lane, work_us)) = (self.refusal(class, user, shape)?, self.forecast(class, shape));
+        self.shared.pressure.note_refused(lane, id, work_us);
+        Some(refusal)
+    }
+
+    fn forecast(&self, class: Class, shape: Shape) -> (Lane, u64) {
+        let Shared { history, settings, .. } = &self.shared;
+        let is_long = history.of(shape).is_some_and(|need| u128::from(need.alone_us) > settings.long_after.as_micros());
+        let usual = history.of(shape).or_else(|| history.of(Shape::of_new(class, None)));
+        (if is_long { Lane::Long } else { class.into() }, usual.map_or(UNKNOWN_WORK_US, |need| need.work_us))
+    }
+
     /// There may be room for this user when there is none for all.
     pub fn refusal(&self, class: Class, user: &str, shape: Shape) -> Option<Refusal> {
-        let (shared, usual) = (&self.shared, self.shared.history.of(shape));
-        let is_long = usual.is_some_and(|need| u128::from(need.alone_us) > shared.settings.long_after.as_micros());
-        let lane = if is_long { Lane::Long } else { class.into() };
-        let work_us = usual.map_or(UNKNOWN_WORK_US, |need| need.work_us);
-        match shared.pressure.refusal(shared.now, &shared.settings, lane, user, work_us) {
+        let (shared, (lane, work_us)) = (&self.shared, self.forecast(class, shape));
+        match shared.pressure.refusal(&shared.settings, lane, user, work_us) {
             Some(retry_after) => Some(Refusal::Backlog { lane, retry_after }),
             None if self.admissions[class as usize].has_room_for(user, shared.settings.max_queued) => None,
             None => Some(Refusal::QueueFull),
@@ -61,7 +75,16 @@ impl Scheduler {
     }
 
     pub fn is_overloaded(&self, lane: Lane) -> bool {
-        self.backlog(lane) > self.shared.settings.longest_wait[lane as usize]
+        self.shared.pressure.is_full(lane, &self.shared.settings)
+    }
+
+    /// How many cores the fleet should have. Every coordinator arrives at about the same figure.
+    pub fn wanted_cores(&self) -> u32 {
+        (self.shared.pressure.capacity.wanted_cores().ceil() as u32).max((!self.queries.is_empty()).into())
+    }
+
+    pub fn wanted_workers(&self) -> u32 {
+        (f64::from(self.wanted_cores()) / self.shared.pressure.capacity.slots_per_worker()).ceil() as u32
     }
 
     /// For this coordinator's heartbeat.
@@ -103,19 +126,46 @@ impl Scheduler {
         self.shared.pressure.peers_out_of_memory.contains(&peer)
     }
 
-    pub(super) fn review_pressure(&mut self) {
-        let mut backlogs: [BTreeMap<&str, u64>; 3] = Default::default();
-        let is_follower = |id: &_| self.admissions.iter().any(|admission| admission.is_follower(id));
-        for query in self.queries.values_mut().filter(|query| !is_follower(query.id())) {
-            let ((left_us, served_us), lane) = (query.take_work_us(&self.shared), query.lane());
-            self.shared.pressure.note_served(lane, served_us);
-            *backlogs[lane as usize].entry(&query.context().user).or_default() += left_us;
+    /// Call once a second.
+    pub(super) fn review_pressure(&mut self, passed: Duration) {
+        for query in self.queries.values_mut() {
+            self.shared.pressure.note_served(query.lane(), query.take_served_us());
         }
-        self.shared.pressure.review(self.shared.now, &self.shared.settings, backlogs);
+        self.review_backlog();
+        let (fleet, (store_bytes_per_s, store_is_limit)) = (&self.shared.fleet, self.shared.fleet.store_use());
+        let sample = Sample {
+            workers: fleet.placement.workers() as u32,
+            slots: fleet.placement.slots(),
+            attempts: fleet.members().map(|worker| fleet.placement.attempts_on(worker)).sum(),
+            store_is_limit,
+            store_is_silent: store_bytes_per_s == 0 && self.queries.values().any(|it| it.waits_for(Wait::Store)),
+            ..Sample::default()
+        };
+        self.shared.pressure.review(passed, sample, &self.shared.settings);
+    }
+
+    fn review_backlog(&mut self) {
+        self.backlog_reviewed = self.shared.now;
+        let mut backlogs: [BTreeMap<&str, UserBacklog>; 3] = Default::default();
+        let is_follower = |id: &_| self.admissions.iter().any(|admission| admission.is_follower(id));
+        for query in self.queries.values().filter(|query| !is_follower(query.id())) {
+            let (context, work_us) = (query.context(), query.backlog_us(&self.shared));
+            let user = backlogs[query.lane() as usize].entry(&context.user).or_default();
+            user.work_us += work_us;
+            if self.run_queue.contains(query.id()) && (work_us > 0 || !query.has_started()) {
+                user.oldest_us = Some(user.oldest_us.unwrap_or(i64::MAX).min(context.ledger_time_us));
+            }
+        }
+        for (lane, backlog) in Lane::ALL.into_iter().zip(backlogs) {
+            self.shared.pressure.set_backlog(self.shared.now, lane, backlog, self.shared.fleet.attempts_in(lane));
+        }
     }
 
     /// Call with each tick.
-    pub(super) fn review_offers(&mut self) {
+    pub(super) fn review_intake(&mut self) {
+        if self.shared.now - self.backlog_reviewed >= BACKLOG_EVERY {
+            self.review_backlog();
+        }
         let (admission, places) = (&self.admissions[Class::Adhoc as usize], self.shared.settings.max_running_adhoc);
         let stuck = || self.queries.values().filter(|it| it.offer_to_peers(&self.shared).is_some()).count();
         if admission.running() >= places && stuck() * STUCK_PARTS >= places {
@@ -129,7 +179,7 @@ impl Scheduler {
             while let Some(id) = admission.admit_next(limit, &mut self.accounts, &self.shared.pressure.peers) {
                 if let Some(query) = self.queries.get_mut(&id) {
                     query.admit(&self.shared);
-                    self.run_queue.set(&id, query.priority(&self.shared));
+                    self.run_queue.set(&id, query.listing(&self.shared));
                 }
             }
         }

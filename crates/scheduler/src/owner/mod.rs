@@ -6,6 +6,7 @@
 mod action;
 mod admission;
 mod attribution;
+mod capacity;
 mod convoys;
 mod dispatch;
 mod fleet;
@@ -19,7 +20,6 @@ mod pressure;
 mod query;
 mod relay;
 mod reports;
-mod scaling;
 mod settings;
 mod store_rate;
 mod unowned;
@@ -48,7 +48,6 @@ use self::pressure::Pressure;
 pub use self::query::Round;
 use self::query::{Query, Standing};
 use self::relay::Relay;
-use self::scaling::Scaling;
 pub use self::settings::Settings;
 use self::store_rate::StoreRate;
 use self::unowned::Inquiries;
@@ -104,10 +103,10 @@ pub struct Scheduler {
     just_claimed: Vec<QueryId>,
     inquiries: Inquiries,
     relay: Relay,
-    scaling: Scaling,
     /// Numbers the claims and the requests for inventories, so that an answer can be matched to its request.
     round: u64,
     reviewed: Time,
+    backlog_reviewed: Time,
     /// Until when the queries that wait for a place are offered to the peers.
     offers_queue_until: Time,
     first_to_tick: usize,
@@ -144,9 +143,9 @@ impl Scheduler {
             just_claimed: Vec::new(),
             inquiries: Inquiries::default(),
             relay: Relay::default(),
-            scaling: Scaling::default(),
             round: 0,
             reviewed: now,
+            backlog_reviewed: now,
             offers_queue_until: now,
             first_to_tick: 0,
         }
@@ -300,16 +299,15 @@ impl Scheduler {
         self.check_liveness();
         self.check_health();
         self.accounts.handle_tick(now);
-        self.review_offers();
+        self.review_intake();
         if now - self.reviewed >= REVIEW_EVERY {
             self.shared.fleet.review_speeds(now);
-            self.reviewed = now;
+            let passed = now - std::mem::replace(&mut self.reviewed, now);
             self.shared.shares = self.shared.fleet.shares(&self.shared.settings);
             self.shared.fleet.forget_long_gone(now);
             self.shared.fleet.review_pools(now, &self.shared.losses);
             self.shared.store_rate.observe(self.shared.fleet.store_use());
-            self.review_pressure();
-            self.review_scaling();
+            self.review_pressure(passed);
             self.shared.losses.advance(now, self.shared.fleet.placement.workers());
             self.inquiries.forget_old(now);
             self.relay.forget_old(now);
@@ -322,7 +320,7 @@ impl Scheduler {
         for query in self.queries.round_from(self.first_to_tick) {
             query.handle_tick(&mut self.shared);
             query.settle(&mut self.shared);
-            self.run_queue.set(query.id(), query.priority(&self.shared));
+            self.run_queue.set(query.id(), query.listing(&self.shared));
         }
     }
 
@@ -337,7 +335,7 @@ impl Scheduler {
                 query.admit(&self.shared);
             }
             query.settle(&mut self.shared);
-            self.run_queue.set(query.id(), query.priority(&self.shared));
+            self.run_queue.set(query.id(), query.listing(&self.shared));
         }
         self.admit_waiting();
         Lane::ALL.into_iter().for_each(|lane| self.dispatch(lane));

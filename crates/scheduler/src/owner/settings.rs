@@ -18,8 +18,10 @@ pub struct Settings {
     pub max_running_adhoc: usize,
     /// A query that would need more than this on an idle fleet is long, whatever its class.
     pub long_after: Duration,
-    /// By lane. A query that could not start within this is refused.
+    /// By lane. Under a lasting overload, a query that could not start within this is refused.
     pub longest_wait: [Duration; 3],
+    /// How many workers an autoscaler may bring the fleet to.
+    pub max_workers: u32,
     /// Queries of each class that may wait on one coordinator. More are refused.
     pub max_queued: usize,
     /// For drains, rebuilds and write-behind together, over the whole fleet.
@@ -59,7 +61,8 @@ impl Default for Settings {
             time_limit: Duration::from_secs(12 * 3600),
             max_running_adhoc: 1024,
             long_after: Duration::from_secs(5),
-            longest_wait: [60, 120, 3600].map(Duration::from_secs),
+            longest_wait: [10, 20, 3600].map(Duration::from_secs),
+            max_workers: 0,
             max_queued: 4096,
             recovery_bytes_per_s: 128 << 30,
             span_zones_after: Duration::from_secs(3600),

@@ -241,15 +241,30 @@ impl World {
         }
     }
 
-    fn accept(&mut self, index: usize, query: QueryIndex) {
-        let (node, shape) = (&self.coordinators[index], &self.queries[query].shape);
+    /// A request that is repeated is never refused for load.
+    fn refuses(&mut self, index: usize, query: QueryIndex) -> bool {
+        if self.ledger.log(query).is_some() {
+            return false;
+        }
+        let Some(scheduler) = self.coordinators[index].scheduler.as_deref_mut() else { return true };
+        let client::Query { id, shape, .. } = &self.queries[query];
         let user = format!("u{}", shape.user);
-        let like = owner::Shape::new(&user, &shape.label);
-        let has_room = |it: &Scheduler| it.admits(shape.class) && it.refusal(shape.class, &user, like).is_none();
-        // A request that is repeated is never refused for load.
-        if !node.scheduler.as_deref().is_some_and(has_room) && self.ledger.log(query).is_none() {
+        let retry_after =
+            match scheduler.handle_submission(id, shape.class, &user, owner::Shape::new(&user, &shape.label)) {
+                None if scheduler.admits(shape.class) => return false,
+                Some(owner::Refusal::Backlog { retry_after, .. }) => retry_after,
+                _ => Duration::ZERO,
+            };
+        self.note_refusal(query, retry_after);
+        true
+    }
+
+    fn accept(&mut self, index: usize, query: QueryIndex) {
+        if self.refuses(index, query) {
             return;
         }
+        let (node, shape) = (&self.coordinators[index], &self.queries[query].shape);
+        let user = format!("u{}", shape.user);
         let change = self.settings.writes.then(Change::default);
         // So short that it often passes while the write is committing.
         let has_limit = change.is_some() && self.random.chance(0.25);

@@ -8,7 +8,7 @@
 //! coordinators 2 stable=1
 //! stage tasks=16 partitions=4 cpu=1s scan=64MiB output=1MiB
 //! result tasks=4 reads=0 cpu=2s   # also reads=0,1:broadcast after=2 repeat=volatile ordered=true
-//! submit                          # also label= class= count= over= user= read=false
+//! submit                          # also label= class= count= over= user= users= read=false insist=false
 //! read                            # the clients begin to wait for pages; or: peek PAGE
 //! until finished 0 share=0.5      # or: running STAGE, busy, rebuilding, claimed N, pages N, ended
 //! vanish holder:0                 # or: kill, notice WHO 30s, freeze WHO 15s, cut WHO WHOM 10s
@@ -150,10 +150,12 @@ impl Player {
         let (count, over) = (line.or("count", 1)?, line.or("over", Duration::ZERO)?);
         let stages = std::mem::take(&mut self.stages);
         let (user, is_read) = (line.optional("user")?, line.or("read", true)?);
-        for user in (0..count).map(|each| user.unwrap_or(each)) {
+        let (users, insists) = (line.or("users", count)?, line.or("insist", true)?);
+        for user in (0..count).map(|each| user.unwrap_or(each % users)) {
             let shape = Shape { label: label.clone(), class, user, stages: stages.clone() };
             let query = self.world.submit(self.random.between(Duration::ZERO..over), shape);
             self.world.queries[query].is_read = is_read;
+            self.world.queries[query].insists = insists;
         }
         Ok(())
     }
@@ -256,6 +258,7 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("disk", &mut settings.disk_bytes)?;
     line.update("dead-after", &mut settings.owner.dead_after)?;
     line.update("stall", &mut settings.owner.stall_timeout)?;
+    line.update("max-workers", &mut settings.owner.max_workers)?;
     line.update("endless-tasks", &mut settings.endless_tasks)?;
     line.update("pools", &mut settings.pools)?;
     line.update("zones", &mut settings.zones)?;

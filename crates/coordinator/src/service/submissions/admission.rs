@@ -39,7 +39,8 @@ impl Submissions {
             return Err(QueryError::new(ErrorCode::Overloaded, SHARE_IS_FULL));
         }
         let (user, shape) = (request.user.name.clone(), Shape::new(&request.user.name, &request.submission.sql));
-        self.node.driver.admit(request.submission.class.unwrap_or_default(), user, shape).await.map_err(refused)
+        let class = request.submission.class.unwrap_or_default();
+        self.node.driver.admit(request.query.clone(), class, user, shape).await.map_err(refused)
     }
 
     /// When a submission that was refused for load is worth sending again.

@@ -244,7 +244,7 @@ impl Query {
             reprieve: log.reprieve,
             poison: PoisonBackoff::new(log),
             probation: probation::State::default(),
-            workload: Workload::new(&log.acceptance),
+            workload: Workload::new(shared, &log.acceptance),
             postponed: BTreeSet::new(),
             first_slots: shared.fleet.placement.slots(),
             zone: None,

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use holdfast_protocol::Lane;
+use holdfast_protocol::{Lane, Wait};
 use holdfast_sharing::Priority;
 
 use super::Query;
 use crate::owner::Shared;
+use crate::owner::dispatch::Listing;
 
 impl Query {
     /// `None` unless it competes for workers.
@@ -15,10 +16,35 @@ impl Query {
             .then(|| Priority::of_query(self.context(), self.lane(), self.workload.ranked_work_us()))
     }
 
-    /// What it has yet to do, unless it is paused, and what it has done since this was last asked.
-    pub fn take_work_us(&mut self, shared: &Shared) -> (u64, u64) {
-        let left_us = if self.is_paused(shared) { 0 } else { self.work_left_us() };
-        (left_us, self.workload.take_served_us())
+    pub fn listing(&self, shared: &Shared) -> Option<Listing> {
+        self.priority(shared).map(|priority| Listing { priority, has_started: self.has_started() })
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.attempts.total() > 0
+    }
+
+    /// Queries of one magnitude are within a factor of four of each other's work.
+    pub fn magnitude(&self) -> usize {
+        self.workload.forecast_us().max(1).ilog(4) as usize
+    }
+
+    pub fn waits_for(&self, cause: Wait) -> bool {
+        self.latency.cause() == Some(cause)
+    }
+
+    /// The work that it has yet to do, unless it is paused.
+    pub fn backlog_us(&self, shared: &Shared) -> u64 {
+        match () {
+            () if !self.has_started() => self.workload.forecast_us(),
+            () if self.is_paused(shared) => 0,
+            () => self.work_left_us(),
+        }
+    }
+
+    /// The work that it has done since this was last asked.
+    pub fn take_served_us(&mut self) -> u64 {
+        self.workload.take_served_us()
     }
 
     pub(super) fn work_left_us(&self) -> u64 {

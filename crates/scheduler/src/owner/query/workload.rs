@@ -4,7 +4,7 @@
 //! shape have needed, and what its own attempts use. Only CPU time and bytes count, never time spent waiting, which
 //! would count against a query just when the fleet is busy.
 
-use holdfast_protocol::{Acceptance, JOB_USER, Lane, StageId, Standing, TaskMetrics};
+use holdfast_protocol::{Acceptance, Class, JOB_USER, Lane, StageId, Standing, TaskMetrics};
 
 use super::graph::{Graph, StageState};
 use crate::owner::Shared;
@@ -18,12 +18,17 @@ const MISSED_BYTES_PER_US: u64 = 50;
 #[derive(Debug)]
 pub(super) struct Workload {
     shape: Shape,
+    class: Class,
+    /// Its shape had no history when this owner got it.
+    is_new: bool,
     /// The lane that it has unless it is long.
     short_lane: Lane,
     /// By stage.
     stages: Vec<Seen>,
     measured: Need,
     expected: Need,
+    /// The work that the history foretells.
+    usual_us: Option<u64>,
     /// The part of the work that it has done, as far as its shape foretold that.
     foreseen_done_us: u64,
     lane: Lane,
@@ -46,14 +51,18 @@ struct Estimate {
 }
 
 impl Workload {
-    pub fn new(acceptance: &Acceptance) -> Self {
+    pub fn new(shared: &Shared, acceptance: &Acceptance) -> Self {
+        let shape = Shape::of(acceptance);
         let short_lane = if acceptance.context.user == JOB_USER { Lane::Long } else { acceptance.context.class.into() };
         Self {
-            shape: Shape::of(acceptance),
+            shape,
+            class: acceptance.context.class,
+            is_new: shared.history.of(shape).is_none(),
             short_lane,
             stages: Vec::new(),
             measured: Need { scan_bytes: acceptance.scan_bytes, ..Need::default() },
             expected: Need::default(),
+            usual_us: None,
             foreseen_done_us: 0,
             lane: short_lane,
             served_us: 0,
@@ -66,6 +75,11 @@ impl Workload {
 
     pub fn work_us(&self) -> u64 {
         self.expected.work_us
+    }
+
+    /// The work that it is taken for before it has run. Bytes are only a last resort, as they overstate a cached scan.
+    pub fn forecast_us(&self) -> u64 {
+        self.usual_us.unwrap_or(self.expected.work_us)
     }
 
     /// The work by which it is ranked: what is left of it. Work that its shape did not foretell stays counted when it is
@@ -112,7 +126,11 @@ impl Workload {
         let scan_bytes = self.measured.scan_bytes;
         let alone_us = computing_us.max(shared.store_rate.time_us(all.store_bytes));
         self.measured = Need { work_us: all.work_us(), alone_us, scan_bytes };
-        let usual = shared.history.of(self.shape).unwrap_or_default().scaled_to(scan_bytes);
+        // What other queries needed must not put this one in the long lane.
+        let alike = || Some(Need { alone_us: 0, ..shared.history.of(Shape::of_new(self.class, Some(scan_bytes)))? });
+        let usual = shared.history.of(self.shape).or_else(alike).map(|need| need.scaled_to(scan_bytes));
+        self.usual_us = usual.map(|need| need.work_us);
+        let usual = usual.unwrap_or_default();
         self.expected =
             Need { work_us: usual.work_us.max(all.work_us()), alone_us: usual.alone_us.max(alone_us), scan_bytes };
         let done_us = graph.stages().iter().map(|stage| stage.tally().profile().metrics.work_us()).sum();
@@ -129,6 +147,11 @@ impl Workload {
     /// The query has completed, all of it under this owner.
     pub fn teach(&self, shared: &mut Shared) {
         shared.history.learn(self.shape, self.measured);
+        if self.is_new && self.lane != Lane::Long {
+            for scan_bytes in [Some(self.measured.scan_bytes), None] {
+                shared.history.learn(Shape::of_new(self.class, scan_bytes), self.measured);
+            }
+        }
     }
 
     pub fn standing(&self, shared: &Shared, stage: &StageState) -> Standing {

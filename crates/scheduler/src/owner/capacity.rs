@@ -1,0 +1,166 @@
+//! What the fleet can do: now, and once the workers that can still come are there. Refusals and scaling both go by it.
+//!
+//! A slot is taken to do a second of work each second. Only a saturated fleet can show otherwise, and it then does so
+//! whatever is short: cores, memory or the store. An outage shows nothing, and leaves every estimate as it was.
+
+use std::collections::VecDeque;
+
+use super::Settings;
+
+/// The rest is room for recovery and for the next burst.
+const BUSY_SHARE: f64 = 0.6;
+/// Queued work is to be cleared in about the time that a new machine takes to arrive.
+const CLEAR_WITHIN_S: f64 = 60.0;
+/// The load is a mean of so many seconds, since that of one second swings widely.
+const MEAN_OF_SECONDS: usize = 30;
+/// A queue counts once it has stood for so many seconds, and if it holds as many seconds of work.
+const STANDING_SECONDS: u32 = 3;
+/// What each second counts for in the mean of what a slot does, once the first seconds of a queue have passed.
+const LEAST_STEP: f64 = 0.1;
+/// Slots that do less than this are held up by something that more of them will not mend.
+const LEAST_EFFICIENCY: f64 = 0.25;
+/// What a worker is taken to have until this coordinator has seen one.
+const USUAL_SLOTS: f64 = 8.0;
+
+/// The fleet and the work of all coordinators in one second. Work is in seconds of one core.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Sample {
+    /// Those that take tasks, so not those with a notice.
+    pub workers: u32,
+    pub slots: u32,
+    pub attempts: u32,
+    pub store_is_limit: bool,
+    /// Queries wait for the store, and no worker gets a byte from it.
+    pub store_is_silent: bool,
+    pub served: f64,
+    pub refused: f64,
+    pub backlog: f64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Capacity {
+    latest: Sample,
+    /// When there last were workers.
+    slots_per_worker: Option<f64>,
+    /// How much less than a second of work a slot does each second. It is negative if slots do more.
+    shortfall: f64,
+    /// The most slots that the fleet has had lately, and how many seconds ago. Lost workers are replaced.
+    peak: (u32, u32),
+    /// For how many seconds work has been queuing for workers.
+    saturated_s: u32,
+    /// How much longer the fleet may take to catch up after an outage.
+    grace_s: u32,
+    /// The work served and refused in each of the latest seconds.
+    load: VecDeque<f64>,
+}
+
+impl Capacity {
+    /// Call once a second.
+    pub fn observe(&mut self, sample: Sample, settings: &Settings) {
+        let Sample { workers, slots, served, backlog, .. } = sample;
+        let stall_s = settings.stall_timeout.as_secs() as u32;
+        self.latest = sample;
+        self.peak =
+            if slots >= self.peak.0 || self.peak.1 >= stall_s { (slots, 0) } else { (self.peak.0, self.peak.1 + 1) };
+        if workers > 0 {
+            self.slots_per_worker = Some(f64::from(slots) / f64::from(workers));
+        }
+        if backlog > 0.0 && (slots == 0 || served == 0.0 || (sample.store_is_silent && served < self.rate() / 2.0)) {
+            self.grace_s = (self.grace_s + 1).min(stall_s);
+            return;
+        }
+        let has_queue = backlog > served * f64::from(STANDING_SECONDS);
+        self.grace_s = if has_queue { self.grace_s.saturating_sub(1) } else { 0 };
+        // While a slot is free, what is left of a query waits for its own earlier stages and not for a worker.
+        let is_saturated = has_queue && (sample.attempts >= slots || sample.store_is_limit);
+        self.saturated_s = if is_saturated { self.saturated_s + 1 } else { 0 };
+        // The fleet was not full for the whole of the first second. Without a queue, the estimate fades.
+        let (shortfall, step) = match self.saturated_s {
+            0 | 1 => (0.0, LEAST_STEP),
+            seconds => (1.0 - served / f64::from(slots), LEAST_STEP.max(2.0 / f64::from(seconds + 3))),
+        };
+        self.shortfall += (shortfall - self.shortfall) * step;
+        self.load.push_front(served + sample.refused);
+        self.load.truncate(MEAN_OF_SECONDS);
+    }
+
+    /// Whether there is an outage, or the fleet is catching up after one. It gets as long for that as the outage lasted.
+    pub fn is_recovering(&self) -> bool {
+        self.grace_s > 0 || self.latest.slots == 0
+    }
+
+    /// The work that the fleet can do each second.
+    pub fn rate(&self) -> f64 {
+        f64::from(self.latest.slots) * (1.0 - self.shortfall)
+    }
+
+    /// The same with the workers that can still come. Those that have not come within the stall timeout no longer count.
+    pub fn expected_rate(&self, settings: &Settings) -> f64 {
+        let may_grow = u64::from(self.saturated_s) < settings.stall_timeout.as_secs();
+        let most_slots = if may_grow { f64::from(settings.max_workers) * self.slots_per_worker() } else { 0.0 };
+        if self.latest.store_is_limit {
+            self.rate()
+        } else {
+            most_slots.max(self.peak.0.into()) * (1.0 - self.shortfall)
+        }
+    }
+
+    /// It follows a queue within seconds, and the load within half a minute.
+    pub fn wanted_cores(&self) -> f64 {
+        let Sample { slots, backlog, store_is_limit, .. } = self.latest;
+        // More workers would only wait for the store, and fewer might not keep it busy.
+        if store_is_limit && slots > 0 {
+            return slots.into();
+        }
+        let queued = if slots == 0 || self.saturated_s >= STANDING_SECONDS { backlog } else { 0.0 };
+        let load = self.load.iter().sum::<f64>() / MEAN_OF_SECONDS as f64;
+        (load / BUSY_SHARE + queued / CLEAR_WITHIN_S) / (1.0 - self.shortfall).clamp(LEAST_EFFICIENCY, 1.0)
+    }
+
+    pub fn slots_per_worker(&self) -> f64 {
+        self.slots_per_worker.unwrap_or(USUAL_SLOTS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The wanted workers after each of these seconds.
+    fn signal(seconds: impl IntoIterator<Item = Sample>) -> Vec<u32> {
+        let mut capacity = Capacity::default();
+        let wanted = |sample| {
+            capacity.observe(sample, &Settings::default());
+            (capacity.wanted_cores() / capacity.slots_per_worker()).ceil() as u32
+        };
+        seconds.into_iter().map(wanted).collect()
+    }
+
+    fn steady() -> Sample {
+        Sample { workers: 10, slots: 40, attempts: 24, served: 23.9, backlog: 2400.0, ..Sample::default() }
+    }
+
+    #[test]
+    fn it_follows_queued_and_refused_work_unless_more_workers_would_not_help() {
+        let idle = Sample { workers: 10, slots: 40, ..Sample::default() };
+        let full = Sample { attempts: 80, served: 40.0, ..steady() };
+        let loads = [idle, steady(), full, Sample { refused: 48.0, ..full }, Sample { store_is_limit: true, ..full }];
+        assert_eq!(loads.map(|sample| signal([sample; 30])[29]), [0, 10, 27, 47, 10]);
+    }
+
+    #[test]
+    fn it_is_steady_when_only_single_seconds_differ_and_follows_a_queue_that_stands() {
+        let full = Sample { attempts: 80, served: 40.0, ..steady() };
+        let lull = Sample { served: 0.0, backlog: 0.0, ..steady() };
+        let uneven = [lull, lull, Sample { served: 3.0 * 23.9, ..full }];
+        assert_eq!(signal(uneven.repeat(20))[30..], [10; 30]);
+        assert_eq!(signal([steady(); 30].into_iter().chain([full; 3]))[30..], [11, 11, 21]);
+    }
+
+    #[test]
+    fn without_workers_it_asks_for_the_earlier_load_and_the_backlog() {
+        let gone = Sample { backlog: 4800.0, ..Sample::default() };
+        assert_eq!(signal([steady(); 30].into_iter().chain([gone; 60]))[30..], [30; 60]);
+        assert_eq!(signal([gone]), [10]);
+    }
+}
