@@ -96,6 +96,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Queries that wait for the same bytes fetch them once](shared-scans.md)
 - [A dashboard cannot wait for a timeout](laggards.md)
 - [Admission: predicted work over a measured rate](admission.md)
+- [Admission by capacity, and turns in a crowd](admission-by-capacity.md)
 - [A result that waits for its reader](paused-results.md)
 - [Scale, as measured until version 0.2](scale-until-0.2.md)
 - [What real machines showed](real-machines.md)

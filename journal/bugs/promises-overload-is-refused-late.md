@@ -1,5 +1,5 @@
 # Under heavy overload a coordinator accepts more queries than it can finish before their clients give up
-Kind: hang. State: open.
+Kind: hang. State: fixed.
 
 **Found by** a benchmark of overload.
 
@@ -13,8 +13,8 @@ refused, up to `--max-queued`. And the benchmark's clients give up after 15 s, w
 cores, 4,883 were: one run, on a busy machine. Dashboards count as running long before they count as queued.
 And a statement by Trino's protocol that is refused is tried again for 20 s before its client hears of that, so refusing sooner does not reach it.
 
-The first seconds of an overload cannot be told from a burst. So no fix keeps both promises. One that gave up the burst's could refuse by the measured rate from the start.
+The first seconds of an overload cannot be told from a burst. So the promise that a burst of any size is accepted was given up: one may queue for 45 s, judged from its first
+moment, and a lasting overload for 10 s of tiles ([the decision](../admission-by-capacity.md)). The benchmark's clients, who give up after 15 s, can therefore still
+lose tiles of an overload's first half minute, unless `--longest-wait-seconds` is 2 or less for dashboards.
 
-**Workaround.** Give clients more patience than `--longest-wait-seconds`.
-
-**Test.** `tests/known_issues/test_overload.py::test_a_burst_of_sixty_times_the_longest_wait_is_refused_in_part`. `scripts/bench tiles-overload --duration 6 --patience 15` has the whole scene.
+**Test.** `tests/test_admission.py::test_a_burst_of_sixty_times_the_longest_wait_is_refused_in_part`, and the simulator's scenarios `overload-*.txt`.

@@ -6,6 +6,14 @@
 {{- range $name := list "access" "limits" }}
 {{- if get $.Values $name }}{{ $shared = set $shared $name (printf "/etc/holdfast/rules/%s.toml" $name) }}{{ end }}
 {{- end }}
+{{- $most := 0 }}
+{{- range $overrides := .Values.workers.pools }}
+{{- if not (kindIs "invalid" $overrides) }}
+{{- $pool := mergeOverwrite (deepCopy $.Values.workers.defaults) $overrides }}
+{{- $most = add $most (max $pool.replicas $pool.maxReplicas) }}
+{{- end }}
+{{- end }}
+{{- $shared = set $shared "max-workers" (toString $most) }}
 {{- range $isStable := list true false }}
 {{- $component := $isStable | ternary "stable-coordinator" "coordinator" }}
 {{- $labels := include "holdfast.labels" (list $ $component) }}

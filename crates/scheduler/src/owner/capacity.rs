@@ -86,7 +86,7 @@ impl Capacity {
 
     /// Whether there is an outage, or the fleet is catching up after one. It gets as long for that as the outage lasted.
     pub fn is_recovering(&self) -> bool {
-        self.grace_s > 0 || self.latest.slots == 0
+        self.grace_s >= STANDING_SECONDS || self.latest.slots == 0
     }
 
     /// The work that the fleet can do each second.

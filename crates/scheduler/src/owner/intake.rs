@@ -40,11 +40,14 @@ impl Scheduler {
         self.admissions[class as usize].waiting() < self.shared.settings.max_queued
     }
 
-    /// Like [`Self::refusal`], but work that is refused for want of workers counts as demand for more.
+    /// Like [`Self::refusal`], but the query counts: as backlog if it may come, and as demand for workers if it may not.
     pub fn handle_submission(&mut self, id: &QueryId, class: Class, user: &str, shape: Shape) -> Option<Refusal> {
-        let (refusal, (lane, work_us)) = (self.refusal(class, user, shape)?, self.forecast(class, shape));
-        self.shared.pressure.note_refused(lane, id, work_us);
-        Some(refusal)
+        let (refusal, (lane, work_us)) = (self.refusal(class, user, shape), self.forecast(class, shape));
+        match refusal {
+            Some(_) => self.shared.pressure.note_refused(lane, id, work_us),
+            None => self.shared.pressure.note_submitted(lane, user, work_us),
+        }
+        refusal
     }
 
     fn forecast(&self, class: Class, shape: Shape) -> (Lane, u64) {

@@ -102,6 +102,8 @@ pub(super) struct Pressure {
 struct LaneState {
     /// The work that each user has left here, including those whom the heartbeat does not name.
     users_us: BTreeMap<String, u64>,
+    /// What each has been allowed to submit since. Without it, any number of queries that came together would pass.
+    submitted_us: BTreeMap<String, u64>,
     /// The users whose oldest query in the cluster is here: when it was accepted, and since when it is the oldest.
     oldest: BTreeMap<u64, (i64, Time)>,
     /// This coordinator's since the last review, and its backlog then.
@@ -133,6 +135,10 @@ impl Pressure {
         self.lanes[lane as usize].flow.served_us += work_us;
     }
 
+    pub fn note_submitted(&mut self, lane: Lane, user: &str, work_us: u64) {
+        *self.lanes[lane as usize].submitted_us.entry(user.to_owned()).or_default() += work_us;
+    }
+
     pub fn note_refused(&mut self, lane: Lane, query: &QueryId, work_us: u64) {
         if self.refused.len() >= REFUSALS_REMEMBERED {
             self.refused.clear();
@@ -154,6 +160,7 @@ impl Pressure {
             }
         }
         let mut users = Vec::from_iter(users.into_iter().map(|(user, it)| (user.to_owned(), it.work_us)));
+        self.lanes[lane as usize].submitted_us.clear();
         self.lanes[lane as usize].users_us = users.iter().cloned().collect();
         users.sort_by_key(|&(_, us)| Reverse(us));
         let (others, own) = (users.split_off(USERS_NAMED.min(users.len())), &mut self.own[lane as usize]);
@@ -214,7 +221,10 @@ impl Pressure {
             return None;
         }
         let mut users = BTreeMap::<&str, u64>::new();
-        self.all(lane).flat_map(|it| &it.named_us).for_each(|(name, us)| *users.entry(name).or_default() += us);
+        let named = self.all(lane).flat_map(|it| &it.named_us).map(|(name, us)| (name, us));
+        for (name, us) in named.chain(&self.lanes[lane as usize].submitted_us) {
+            *users.entry(name).or_default() += us;
+        }
         // A coordinator that does not name the user is taken to have as much as this one, up to the mean of its others.
         let here_us = self.lanes[lane as usize].users_us.get(user).copied().unwrap_or(0);
         let unnamed = self.all(lane).filter(|it| it.named_us.iter().all(|(name, _)| name != user));
@@ -236,7 +246,8 @@ impl Pressure {
     }
 
     fn expected_wait(&self, lane: Lane, settings: &Settings) -> Duration {
-        self.time_for(lane, self.sum(lane, LaneDemand::backlog_us), settings)
+        let submitted_us: u64 = self.lanes[lane as usize].submitted_us.values().sum();
+        self.time_for(lane, self.sum(lane, LaneDemand::backlog_us) + submitted_us as f64 / 1e6, settings)
     }
 
     /// How long so many seconds of work will take, with the workers that can still come. An outage tells nothing of that.
