@@ -18,6 +18,8 @@ statement's first request now catches the signature, and so passes with this bug
 
 A `DROP` purges no stranger, but its rename has no condition on the source either. One that meets another table moves that for a moment, and puts it back as `NAME_` and eight digits if the name has been taken
 again. Without the right to create a namespace its destination cannot be taken away, so a late one hides the next table of its name until a sweep.
+A gateway's replay of one that was denied does the same once the right is granted, and keys do not stop it, as a catalog records no denial. The simulator's `writes` check does not excuse that,
+and reports it as "is Failed, but has moved another relation": seen in one seed, 7100094 with `--writes` on `d1b03da2`.
 
 **Cost.** One more commit for a `RENAME`, and the property `holdfast.renamed-by`.
 

@@ -84,8 +84,14 @@ impl Restorer {
             };
             let Some((.., id)) = due.iter().filter_map(first_of).min() else { return };
             let Some(worker) = self.next_holder(shared, graph, view, id) else { return };
-            let outputs = graph[id.task.stage].exchange.take_restores(&shared.fleet);
-            order(shared, &mut graph[id.task.stage], orders, worker, outputs);
+            let (fleet, exchange) = (&shared.fleet, &mut graph[id.task.stage].exchange);
+            let mut outputs = exchange.take_restores(fleet);
+            // Nothing is gained by moving an output from one slow sender to another.
+            let is_held = |output: &Output| exchange.winner(output.id).is_some_and(|it| it.has_staying_holder(fleet));
+            outputs.retain(|output| !(fleet.sends_slowly(worker) && is_held(output)));
+            if !outputs.is_empty() {
+                order(shared, &mut graph[id.task.stage], orders, worker, outputs);
+            }
         }
     }
 
@@ -112,6 +118,10 @@ impl Restorer {
         let is_rested = |worker: &NodeId| has_waited(&self.last_failures, *worker, REST_AFTER_FAILURE);
         let key = hash::mix(shared.now.as_micros(), id.task.index.into());
         let mut candidates = placement.safe_homes(key, view.zone, CANDIDATES);
+        // An output on a slow sender would need another restore at once.
+        if candidates.iter().any(|&it| !shared.fleet.sends_slowly(it)) {
+            candidates.retain(|&it| !shared.fleet.sends_slowly(it));
+        }
         if candidates.iter().any(|it| !view.reserved.contains(it)) {
             candidates.retain(|it| !view.reserved.contains(it));
         }

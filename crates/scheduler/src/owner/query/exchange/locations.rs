@@ -86,11 +86,12 @@ impl Exchange {
             if !winner.can_be_read(fleet) {
                 return None;
             }
-            let holder = winner.server(fleet).and_then(|it| fleet.info(it));
+            let mut holder = winner.server(fleet).and_then(|it| fleet.info(it));
             let is_restored = self.restores() && !winner.is_read_directly();
             let is_small = winner.output.stored_bytes < readers_at_once * BYTES_PER_STORE_READER;
             if holder.is_none() && is_restored && (is_small || self.demand.loses_readers) {
-                return None;
+                // They are kept from the store. A slow holder is better than a wait, since no restore may find a quicker one.
+                holder = Some(fleet.info(winner.answering_holder(fleet)?)?);
             }
             let holder = holder.map(|info| {
                 *numbers.entry(info.id).or_insert_with(|| {

@@ -92,10 +92,20 @@ impl Winner {
         self.output.saved && self.server(fleet).is_none_or(|holder| fleet.is_draining(holder))
     }
 
+    /// Whether it has a holder, however slow, that answers and has no notice.
+    pub fn has_staying_holder(&self, fleet: &Fleet) -> bool {
+        self.answering_holder(fleet).is_some_and(|holder| !fleet.is_draining(holder))
+    }
+
     /// The worker that serves it. Readers do better to wait for a rebuild, or go to the store, than to hang on a silent holder.
     /// They also prefer the store to a holder that sends slowly.
     pub(super) fn server(&self, fleet: &Fleet) -> Option<NodeId> {
-        self.holder.filter(|&holder| !(fleet.is_suspect(holder) || (self.output.saved && fleet.sends_slowly(holder))))
+        self.answering_holder(fleet).filter(|&holder| !(self.output.saved && fleet.sends_slowly(holder)))
+    }
+
+    /// Its holder, however slow, unless that is silent.
+    pub(super) fn answering_holder(&self, fleet: &Fleet) -> Option<NodeId> {
+        self.holder.filter(|&holder| !fleet.is_suspect(holder))
     }
 
     /// Readers that are told of a bundle try the output's own key too, so a place in a bundle is never forgotten.
