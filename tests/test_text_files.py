@@ -98,7 +98,16 @@ REFUSED = {
     "units.csv": (HEADER + ",,,EUR,\n" + "".join(LINES), 2, "units"),
     "totals.csv": (CSV + "Total,,,1241.75,\n", 5, "totals"),
     "no_header.csv": ("".join(LINES), 1, "row of values"),
+    "one_row.csv": (LINES[0], 1, "row of values"),
+    "no_header_above_codes.csv": ("ann,00501\nbob,00777\n", 1, "row of values"),
+    "no_header_above_gaps.csv": ("ann,1\nbob,NA\ncy,3\n", 1, "row of values"),
+    "no_header_above_addresses.csv": ("ann@example.org\nbob@example.org\n", 1, "row of values"),
+    "no_header_above_ids.csv": ("".join(f"{uuid.UUID(int=7**n)},x{n}\n" for n in (44, 45)), 1, "row of values"),
+    "no_header_above_categories.csv": ("ann,paris\nbob,rome\ncy,paris\ndi,paris\n", 1, "row of values"),
+    "title_above_one_column.csv": ("Sales\nn\n1\n2\n3\n", 2, "title"),
     "joined.csv": (CSV + CSV, 5, "repeats the header"),
+    "joined_with_marks.csv": (2 * CSV.encode("utf-8-sig"), 5, "repeats the header"),
+    "joined_in_one_column.csv": ("n\n1\n2\nn\n3\n", 1, "repeats it"),
     "twins.csv": ("a,A\nx,y\n", 1, "two columns named"),
     "ambiguous.csv": ("a,b;c\n1,2;3\n", 1, "separator"),
     "short_row.csv": (CSV + "4,x\n", 5, "2 fields"),
@@ -118,6 +127,27 @@ def test_what_cannot_be_read_for_sure_is_refused_with_its_line(folders, name):
     contents, line, cause = REFUSED[name]
     failure = folders.failure(f"TABLE {folders.table({name: contents})}")
     assert failure.startswith("CORRUPT_FILE") and f"/{name}: line {line}: " in failure and cause in failure
+
+
+@pytest.mark.parametrize(
+    "contents",
+    [
+        "name,type\nid,int\nname,text\n",
+        "user,action\n" + "user,login\nroot,login\n" * 3,
+        "col1,col2\nval1,val2\n",
+        "town,0-17,18-64\nrome,1,2\n",
+        "town,2023,2024\nrome,1,NA\noslo,NA,2\n",
+        "town,2023,2024\n",
+        "zip,mail\n00501,ann@example.org\n",
+    ],
+)
+def test_names_that_are_a_little_like_values_are_a_header(folders, contents):
+    assert folders.rows(f"SELECT count(*) FROM {folders.table({'a.csv': contents})}") == [(contents.count("\n") - 1,)]
+
+
+def test_a_part_without_a_header_is_told_by_the_other_files(folders):
+    table = folders.table({"a.csv": "name,city\nann,paris\n", "b.csv": "bob,rome\ncy,oslo\n"})
+    assert "/b.csv: line 1: it names no column that another file has" in folders.failure(f"TABLE {table}")
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,7 @@ use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::file::PinnedFile;
 use holdfast_tables::storage::Storage;
 use holdfast_tables::text::{Compression, TextFile};
-use holdfast_text::infer::{Kind, Sample, formats};
+use holdfast_text::infer::{Kind, Sample, formats, stranger};
 use moka::future::Cache;
 use tokio::sync::Semaphore;
 
@@ -56,6 +56,9 @@ impl Sampler {
         let samples = Vec::from_iter(files.iter().map(|file| self.sample(file, bytes)));
         let samples: Vec<_> = stream::iter(samples).buffered(CONCURRENT_SAMPLES).try_collect().await?;
         off_thread(move || {
+            if let Some((position, error)) = stranger(&samples) {
+                return Err(error.in_file(&files[position], Some(0)));
+            }
             let files = files.into_iter().zip(formats(&samples)).zip(&samples);
             Ok(files
                 .map(|((file, format), sample)| Arc::new(TextFile::new(file, format, sample.row_bytes)) as _)

@@ -5,8 +5,9 @@
 
 use holdfast_tables::text::{CsvDialect, Syntax};
 use indexmap::IndexMap;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
+use super::header::FirstCell;
 use super::types::{Observed, Scalars, candidates};
 use super::{Found, whole_records};
 use crate::fault::{Fault, LineError};
@@ -127,6 +128,7 @@ fn read(body: Window<'_>, mut dialect: CsvDialect) -> Result<Option<Found>, Faul
     let text = whole_records(body, &Syntax::Csv(dialect))?;
     // The header, the first row, and the latest. The rows between those are in `others`.
     let (mut kept, mut others, mut rows) = (Vec::<Kept>::new(), Vec::new(), 0);
+    let mut first_cells = Vec::<FirstCell>::new();
     let (candidates, has_semicolons) = (candidates(), dialect.separator == b';');
     let observe = |columns: &mut [Observed], row: &Kept| {
         for (column, cell) in columns.iter_mut().zip(&row.cells).filter(|(_, cell)| !cell.is_empty()) {
@@ -144,7 +146,14 @@ fn read(body: Window<'_>, mut dialect: CsvDialect) -> Result<Option<Found>, Faul
         }
         rows += usize::from(!kept.is_empty());
         kept.drain(kept.len().min(2)..).for_each(|between| observe(&mut others, &between));
-        kept.push(Kept::of(at, row));
+        let row = Kept::of(at, row);
+        if kept.is_empty() {
+            first_cells.extend(row.cells.iter().map(|cell| FirstCell::new(cell)));
+        } else {
+            let values = first_cells.iter_mut().zip(&row.cells).filter(|(_, cell)| !is_missing(cell));
+            values.for_each(|(first, cell)| first.compare(cell));
+        }
+        kept.push(row);
         Ok(())
     })?;
     if rows == 0 && !body.is_last {
@@ -159,19 +168,26 @@ fn read(body: Window<'_>, mut dialect: CsvDialect) -> Result<Option<Found>, Faul
         refuse_second_header(first, &others, rows)?;
     }
     data.first().into_iter().for_each(|first| observe(&mut others, first));
+    refuse_values(header, &others, &first_cells)?;
     let columns = name_columns(header, others)?;
     dialect.empty_fields = header.cells.len() - columns.len();
     dialect.header_bytes = data.first().map_or(text.len(), |first| first.at) as u64;
     Ok(Some(Found { syntax: Syntax::Csv(dialect), columns, rows, text_bytes: text.len() }))
 }
 
-/// For each column that has a type, whether the row's cell is of it. `None` if the cell is empty, or a word for that.
+fn is_missing(cell: &str) -> bool {
+    cell.is_empty() || MISSING.iter().any(|word| word.eq_ignore_ascii_case(cell))
+}
+
+/// `None` if the cell is empty, or a word for that.
+fn fit(cell: &str, column: &Observed) -> Option<bool> {
+    (!is_missing(cell)).then(|| Scalars::of_csv(cell, column.possible(), &candidates(), false).fits != 0)
+}
+
+/// For each column that has a type, whether the row's cell is of it.
 fn fits<'a>(row: &'a Kept, columns: &'a [Observed]) -> impl Iterator<Item = Option<bool>> + Clone {
     let typed = row.cells.iter().zip(columns).filter(|(_, column)| !column.data_type().is_string());
-    typed.map(|(cell, column)| {
-        let is_missing = cell.is_empty() || MISSING.contains(&&*cell.to_lowercase());
-        (!is_missing).then(|| Scalars::of_csv(cell, column.possible(), &candidates(), false).fits != 0)
-    })
+    typed.map(|(cell, column)| fit(cell, column))
 }
 
 /// A row of units, or of the real names below a row of headings, has words wherever the other rows have numbers or dates.
@@ -179,8 +195,10 @@ fn refuse_second_header(first: &Kept, others: &[Observed], rows: usize) -> Resul
     let (cells, has_digits) =
         (fits(first, others), first.cells.iter().any(|it| it.starts_with(|it: char| it.is_ascii_digit())));
     let (typed, misfits) = (cells.clone().count(), cells.clone().filter(|fits| *fits == Some(false)).count());
-    // One word among numbers, in a row that is otherwise filled, is more likely a code.
-    let stands_out = misfits > 1 || (misfits == 1 && (typed > 1 || first.cells.iter().any(String::is_empty)));
+    // One word among numbers, in a row that is otherwise filled, is more likely a code. Above a lone column, nothing else
+    // would tell of a title.
+    let is_filled = first.cells.len() > 1 && !first.cells.iter().any(String::is_empty);
+    let stands_out = misfits > 1 || (misfits == 1 && (typed > 1 || !is_filled));
     match rows > 2 && stands_out && !has_digits && cells.flatten().all(|fits| !fits) {
         true => Err(Fault::new(
             first.at,
@@ -190,13 +208,27 @@ fn refuse_second_header(first: &Kept, others: &[Observed], rows: usize) -> Resul
     }
 }
 
+/// Fails if more columns speak for a first line of values than for one of names. Its row would be lost.
+fn refuse_values(header: &Kept, observed: &[Observed], first_cells: &[FirstCell]) -> Result<(), Fault> {
+    if matches!(first_cells, [only] if only.is_repeated_name()) {
+        return Err(Fault::new(header.at, "a later line repeats it, as if files had been joined; remove that one"));
+    }
+    let verdicts = izip!(&header.cells, observed, first_cells).filter_map(|(cell, column, first)| {
+        Some((cell, if column.data_type().is_string() { first.is_value() } else { fit(cell, column) }?))
+    });
+    let (values, names): (Vec<_>, Vec<_>) = verdicts.partition(|(_, is_value)| *is_value);
+    // A value that is rare among categories is no name for that, so they do not outvote numbers and dates.
+    let typed = fits(header, observed).flatten().collect_vec();
+    let has_typed_values = 2 * typed.iter().filter(|fits| **fits).count() > typed.len();
+    match (has_typed_values || values.len() > names.len()) && !are_years(values.iter().map(|it| it.0)) {
+        true => Err(Fault::new(header.at, "it looks like a row of values; add a first line with the columns' names")),
+        false => Ok(()),
+    }
+}
+
 /// Drops the last columns if they have neither a name nor a value.
 fn name_columns(header: &Kept, observed: Vec<Observed>) -> Result<IndexMap<String, Observed>, Fault> {
     let fault = |cause: String| Err(Fault::new(header.at, cause));
-    let cells = fits(header, &observed).flatten().collect_vec();
-    if 2 * cells.iter().filter(|fits| **fits).count() > cells.len() && !are_years(header, &observed) {
-        return fault("it looks like a row of values; add a first line with the columns' names".into());
-    }
     let mut columns = header.cells.iter().cloned().zip(observed).collect_vec();
     while columns.pop_if(|(name, values)| name.is_empty() && matches!(values, Observed::Nothing)).is_some() {}
     for (position, (name, values)) in columns.iter_mut().enumerate().filter(|(_, (name, _))| name.is_empty()) {
@@ -215,10 +247,8 @@ fn name_columns(header: &Kept, observed: Vec<Observed>) -> Result<IndexMap<Strin
     }
 }
 
-/// Whether the columns of numbers are named by years that follow each other, as in a pivot table.
-fn are_years(header: &Kept, observed: &[Observed]) -> bool {
-    let typed = header.cells.iter().zip(observed).filter(|(_, column)| !column.data_type().is_string());
-    let years: Option<Vec<u16>> =
-        typed.map(|(name, _)| name.parse().ok().filter(|it| (1900..2200).contains(it))).collect();
+/// Whether they are years that follow each other, which name the columns of a pivot table.
+fn are_years<'a>(names: impl Iterator<Item = &'a String>) -> bool {
+    let years: Option<Vec<u16>> = names.map(|name| name.parse().ok().filter(|it| (1900..2200).contains(it))).collect();
     years.is_some_and(|years| years.len() > 1 && years.iter().tuple_windows().all(|(a, b)| a.abs_diff(*b) == 1))
 }

@@ -3,6 +3,7 @@
 //! A column gets a type only if every sampled value of every file is exactly a value of it. Otherwise it is text.
 
 mod csv;
+mod header;
 mod json;
 mod types;
 
@@ -13,6 +14,7 @@ use arrow::datatypes::Field;
 use bytes::Bytes;
 use holdfast_tables::text::{Compression, Syntax, TextColumn, TextFormat};
 use indexmap::IndexMap;
+use itertools::Itertools;
 
 use self::types::Observed;
 use crate::decompress::{Decompressor, damage};
@@ -107,6 +109,18 @@ fn whole_records<'a>(window: Window<'a>, syntax: &Syntax) -> Result<&'a str, Fau
         return Err(Fault::new(end, framing::too_long(syntax)));
     }
     utf8(&window.text[..end])
+}
+
+/// The last CSV file that shares no column with any other, and why it is refused. Most likely it has no header, as when
+/// `split` has cut a file into parts.
+pub fn stranger(samples: &[Arc<Sample>]) -> Option<(usize, LineError)> {
+    let has_header = |sample: &Sample| matches!(sample.syntax, Syntax::Csv(_)) && !sample.columns.is_empty();
+    let headed = Vec::from_iter(samples.iter().enumerate().filter(|(_, sample)| has_header(sample)));
+    let files = headed.iter().flat_map(|(_, sample)| sample.columns.keys()).counts_by(|name| name.to_lowercase());
+    let is_alone = |sample: &Sample| headed.len() > 1 && sample.columns.keys().all(|it| files[&it.to_lowercase()] == 1);
+    let cause = "it names no column that another file has; add a first line with the columns' names, or move the file";
+    let (position, _) = headed.iter().rfind(|(_, sample)| is_alone(sample))?;
+    Some((*position, Fault::new(0, cause).locate(&[], 0, 0)))
 }
 
 /// The format of each of a table's files. A column has one type in all of them, and in CSV its name has any capitals.

@@ -118,7 +118,8 @@ pub fn check_row(row: &Row<'_>, names: &[String]) -> Result<(), String> {
     }
     let is_name = |(position, name): (usize, &String)| {
         let raw = row.raw(position);
-        name == "_col0" || (raw.len() >= name.len() && raw.trim_matches('"').trim_ascii() == name)
+        // Each of the joined files may have had a byte order mark.
+        name == "_col0" || (raw.len() >= name.len() && raw.trim_matches(['"', '\u{FEFF}']).trim_ascii() == name)
     };
     if names.len() > 1 && names.iter().enumerate().all(is_name) {
         return Err("it repeats the header, as if files had been joined; remove it".into());
