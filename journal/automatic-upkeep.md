@@ -58,3 +58,11 @@ All are of one run of the dev build, on 32 cores whose load went from 26 to 150.
 With default settings, a table of 150 commits and an age of 10 s had 1 file and 14 snapshots 9 s after upkeep was turned on, and 1 snapshot after 39 s. The replaced files had left the disk after 74 s.
 
 A REST catalog of 2,000 empty tables with the option took 2,003 requests in the first 30 s, and then 2 in each 30 s, besides a load of each table whenever its idle time had doubled.
+
+## An independent check
+Five tables, in a warehouse and through REST, each had a writer that kept a model and a reader that compared with it. The writers ran 16 kinds of statement, with rollbacks, renames, and PyIceberg's appends and tags among them.
+The age was 3 s, and one of three coordinators was killed or frozen every 20 s. In two runs of three minutes, before and after the fixes below, no answer was wrong, no file was missing, and no statement failed but for a snapshot that had expired before it was sent.
+Then 20 statements were each held at their commit while each kind of job ran, and none failed.
+
+Three faults were found by reading, and then shown: [an age that counted from the commit](bugs/writes-job-expires-what-was-just-current.md), [a compaction that outlived its switch](bugs/writes-job-outlives-its-switch.md),
+and [a late acceptance](bugs/writes-late-acceptance-meets-a-job.md). For the last, a compaction could give way to any coordinator that is silent. One frozen peer would then stop all compactions, so the statement looks again instead.

@@ -1,6 +1,8 @@
 """Upkeep that runs by itself: when it does, what it leaves alone, and how it gets along with writers."""
 
+import json
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -141,6 +143,7 @@ def test_a_jobs_statement_does_only_what_its_table_allows(place):
     place.run("ALTER TABLE t SET PROPERTIES auto_upkeep = true, auto_expiry = false")
     assert after_both() == (1, 5)
     place.run("ALTER TABLE t SET PROPERTIES auto_expiry = DEFAULT")
+    time.sleep(1.1)
     assert after_both()[1] <= 3
     for wrong in ["EXECUTE optimize(automatic => false)", "SET PROPERTIES auto_upkeep = 'yes'"]:
         assert outcome(place.client, f"ALTER TABLE w.{place.schema}.t {wrong}") == "INVALID_QUERY"
@@ -154,6 +157,28 @@ def test_an_expiry_heeds_a_switch_that_is_turned_off_while_it_commits(lake):
     lake.gateway.on(COMMIT, lambda it: lake.direct("ALTER TABLE t SET PROPERTIES auto_expiry = false") and it.forward())
     first = lake.table().snapshots()[0].snapshot_id
     assert lake.run(EXPIRE) == "COMMIT_CONFLICT" and lake.table().snapshot_by_id(first)
+
+
+def test_a_compaction_heeds_a_switch_that_is_turned_off_while_it_commits(lake):
+    lake.direct(f"CREATE TABLE t (n) WITH ({tended()}) AS VALUES 1", "INSERT INTO t VALUES 2")
+    lake.gateway.on(COMMIT, lambda it: lake.direct("ALTER TABLE t SET PROPERTIES auto_upkeep = false") and it.forward())
+    assert lake.run(OPTIMIZE) == "COMMIT_CONFLICT" and len(lake.table().inspect.files()) == 2
+
+
+def test_a_delete_from_a_table_that_had_long_been_idle_can_be_rolled_back(lake):
+    """Its two snapshots are a month old, by the other engine's clock."""
+    lake.direct(f"CREATE TABLE t (n) WITH ({tended(auto_upkeep='false')}) AS VALUES 1", "INSERT INTO t VALUES 2")
+    file, month_ms = on_disk(lake.table().metadata_location), 30 * 86_400_000
+    metadata = json.loads(file.read_text())
+    for entry in metadata["snapshots"] + metadata["snapshot-log"]:
+        entry["timestamp-ms"] -= month_ms
+    (aged := file.with_name(f"00009-{uuid.uuid4()}.metadata.json")).write_text(json.dumps(metadata))
+    lake.other.drop_table((lake.schema, "t"))
+    first, last = (it.snapshot_id for it in lake.other.register_table((lake.schema, "t"), f"file:{aged}").history())
+    lake.direct("DELETE FROM t", "ALTER TABLE t SET PROPERTIES auto_upkeep = true, auto_expiry = true", EXPIRE)
+    assert not lake.table().snapshot_by_id(first)
+    assert lake.run(f"ALTER TABLE t EXECUTE rollback_to_snapshot({last})") == "complete"
+    assert lake.contents() == {"t": [1, 2]}
 
 
 @pytest.mark.parametrize("version", [2, 3])

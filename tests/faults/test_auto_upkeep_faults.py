@@ -9,6 +9,8 @@ import pytest
 from harness import Client, wait_until
 from harness.services.gateway import Gateway
 from harness.services.iceberg_rest import IcebergRest
+from harness.services.s3 import s3_env
+from harness.services.trap import Trap
 from harness.system.files import matches
 from harness.workloads.shared_files import on_disk
 from harness.workloads.upkeep import files_and_snapshots, jobs, tended
@@ -109,6 +111,22 @@ def test_no_statement_fails_and_the_table_stays_small_while_nodes_are_lost(new_c
     assert place.run("SELECT count(*), sum(v) FROM t") == [(20 + done["inserts"], 0)]
     folder = on_disk(place.iceberg("t").location())
     wait_until(lambda: len(matches(folder, "data/**/*.parquet")) <= 60, "the replaced files to go", timeout=180)
+
+
+def test_a_statement_whose_acceptance_is_held_up_does_not_fail_for_a_compaction(new_cluster, services, s3):
+    with Trap(s3.endpoint) as trap, ThreadPoolExecutor(1) as pool:
+        settings = {"catalog": f"w=warehouse:{s3.new_url()}"}
+        cluster = new_cluster(None, **services | {"env": s3_env(trap.url)}, coordinator=settings).start(1, 1)
+        place = Place(cluster.client(), "w", "")
+        place.run(f"CREATE TABLE t (n) WITH ({tended()}) AS VALUES 1, 2")
+        place.run("INSERT INTO t VALUES 3")
+        note = trap.catch("^PUT .*/writes/held", "after")
+        update = pool.submit(place.run, "UPDATE t SET n = 9 WHERE n = 1", id="held")
+        note.wait()
+        assert place.run("ALTER TABLE t EXECUTE optimize(automatic => true)") == [(3,)]
+        note.release()
+        assert update.result() == [(1,)]
+        assert place.run("SELECT n FROM t ORDER BY n") == [(2,), (3,), (9,)]
 
 
 def test_a_running_query_keeps_its_files_until_it_ends(new_cluster, services, s3, proxy):

@@ -26,6 +26,9 @@ pub(super) const COMPACTION: &str = "optimize";
 const RIGHT_OF_WAY: Duration = Duration::from_secs(3);
 /// A commit that takes longer is held up by its catalog, and a rival's would be too.
 const LONGEST_WAIT_FOR_COMMIT: Duration = Duration::from_secs(120);
+/// A compaction waits only a few seconds for a submission. One that has been held up for this long since its look, by the storage
+/// or by a freeze, looks again.
+pub const LOOK_LASTS: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
 
 /// What a planned statement must wait for, before it is planned again.

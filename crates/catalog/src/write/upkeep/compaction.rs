@@ -27,6 +27,7 @@ use iceberg::spec::{DataContentType, FormatVersion, ManifestFile, PartitionSpec}
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::Switches;
 use super::partial::{self, GivenUp};
 use super::selection::{Rule, Selection};
 use crate::iceberg::TableMetadata;
@@ -53,6 +54,9 @@ pub(crate) struct Compaction {
     /// For an automatic one, the live writes that must not fail for it. Each try finds them anew.
     #[serde(skip)]
     pub(super) rivals: Vec<Intent>,
+    /// Likewise, the options of its catalog.
+    #[serde(skip)]
+    pub(super) switches: Option<Switches>,
 }
 
 /// [`EntryId`]s, grouped by their manifests to keep the intent small.
@@ -88,6 +92,7 @@ impl Compaction {
             has_deletes,
             is_automatic,
             rivals,
+            switches: None,
         }
     }
 
@@ -193,6 +198,9 @@ impl<'a> Compactor<'a> {
     ) -> Result<()> {
         if current.iceberg.format_version() != compaction.format_version {
             return Err(self.intent.conflict("got another format version"));
+        }
+        if compaction.switches.is_some_and(|it| !it.is_on(&current.iceberg)) {
+            return Err(self.intent.conflict("had its automatic upkeep turned off"));
         }
         let read = self.validator.snapshot(current, compaction.snapshot).await?;
         if self.replaced.is_none() {

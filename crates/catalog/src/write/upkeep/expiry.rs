@@ -4,7 +4,7 @@
 //! current then, and all later ones, are safe, and whoever takes the statement over knows whose files to purge. Each round
 //! of the commit removes those candidates that nothing needs by then.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -112,6 +112,10 @@ impl Expiry {
         let retention_ms = self.retention_in(table).map_or(u64::MAX.into(), |it| it.as_millis());
         let young = table.snapshots().filter(|it| is_younger(it, retention_ms));
         let mut retained: HashSet<_> = young.map(|it| it.snapshot_id).collect();
+        if self.is_automatic() {
+            let is_recent = |at_ms: i64| i128::from(now_ms) - i128::from(at_ms) < retention_ms as i128;
+            retained.extend(superseded_ms(table).into_iter().filter(|(_, at_ms)| is_recent(*at_ms)).map(|it| it.0));
+        }
         let receipts = table.references().filter(|(name, _)| is_private(name)).map(|(_, it)| it.snapshot_id);
         let is_recent = |id: &i64| table.snapshot_by_id(*id).is_some_and(|it| is_younger(it, RECEIPT_LIFE.as_millis()));
         retained.extend(with_descendants(table, receipts.filter(is_recent).collect()));
@@ -130,6 +134,12 @@ impl Expiry {
         }
         retained
     }
+}
+
+/// When each snapshot last ceased to be the current one. A job counts its age from then. By the time of its commit, the last
+/// state of a table that had been idle would go seconds after a `DELETE`, and nobody could look at it or roll back.
+pub(super) fn superseded_ms(table: &TableMetadata) -> HashMap<i64, i64> {
+    table.history().iter().tuple_windows().map(|(it, next)| (it.snapshot_id, next.timestamp_ms)).collect()
 }
 
 /// A snapshot that is spared for a short while stays an ancestor of the current one, so that it leaves no [gap](super::gaps).

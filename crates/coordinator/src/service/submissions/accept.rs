@@ -10,7 +10,6 @@ use holdfast_scheduler::owner::Shape;
 use super::deferred::LONGEST_DEFERRAL;
 use super::plan::Planned;
 use super::{Request, Status, Submissions};
-use crate::leftovers;
 use crate::membership::calls;
 use crate::reuse::Source;
 
@@ -20,11 +19,9 @@ impl Submissions {
         let query = &request.query;
         let status = |log: &_, live| Status::new(&request.user, log, None, live, &self.node.settings.prices);
         // A cancel that finds nothing in the ledger must find this instead, for as long as the acceptance is under way.
-        let (listed, Planned { mut record, mut log, forecasts, room, result_key, .. }) =
+        let (listed, Planned { mut record, mut log, forecasts, room, result_key, .. }, with_ticket) =
             self.plan_beside_jobs(request).await?;
-        if let Some(change) = &log.acceptance.change
-            && let Some(intent) = leftovers::expect(&self.node, query, change).await?
-        {
+        if let Some((change, intent)) = log.acceptance.change.as_ref().zip(with_ticket) {
             let change = Some(Change { intent: intent.encode()?, ..change.clone() });
             record.entries[0] = Entry::Accepted(Acceptance { change, ..Acceptance::clone(&log.acceptance) }.into());
             log = Arc::new(QueryLog::new(query.clone(), &record).expect("the record starts with an acceptance"));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use holdfast_catalog::Intent;
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, JOB_ID_PREFIX, JOB_USER, Origin, QueryError, QueryId, is_id_of_job};
 
@@ -10,6 +11,7 @@ use super::plan::Planned;
 use super::{Request, Submission, Submissions};
 use crate::being_planned::Listed;
 use crate::jobs::right_of_way;
+use crate::leftovers;
 
 pub(super) fn check_id_of_client(query: &QueryId) -> Result<(), QueryError> {
     let message = || format!("ids that begin with {JOB_ID_PREFIX} are for the cluster's own jobs");
@@ -30,17 +32,27 @@ impl Submissions {
         Ok(submitted.map_err(|panic| crate::planning::crashed(&panic))??.created)
     }
 
-    /// A plan that no job's compaction and no deletion overtakes while the submission is listed.
-    pub(super) async fn plan_beside_jobs(self: &Arc<Self>, request: &Request) -> Result<(Listed, Planned), QueryError> {
-        let began = Instant::now();
+    /// A plan that no job's compaction and no deletion overtakes while the submission is listed. It is ready for the ledger, so a
+    /// write comes with what [`leftovers::expect`] has made of its intent.
+    pub(super) async fn plan_beside_jobs(
+        self: &Arc<Self>,
+        request: &Request,
+    ) -> Result<(Listed, Planned, Option<Intent>), QueryError> {
+        let (node, began) = (&self.node, Instant::now());
         loop {
-            let listed = self.node.being_planned.list(&request.query, Some(&request.user.name));
+            let listed = node.being_planned.list(&request.query, Some(&request.user.name));
             let planned = self.plan_and_hold(request, &listed).await?;
-            let Some(obstacle) = right_of_way::obstacle(&self.node, &planned.log.acceptance, began).await? else {
-                return Ok((listed, planned));
-            };
+            let (acceptance, looked_at, mut with_ticket) = (&planned.log.acceptance, Instant::now(), None);
+            let mut obstacle = right_of_way::obstacle(node, acceptance, began).await?;
+            if let Some(change) = acceptance.change.as_ref().filter(|_| obstacle.is_none()) {
+                with_ticket = leftovers::expect(node, &request.query, change).await?;
+                if looked_at.elapsed() > right_of_way::LOOK_LASTS {
+                    obstacle = right_of_way::obstacle(node, acceptance, began).await?;
+                }
+            }
+            let Some(obstacle) = obstacle else { return Ok((listed, planned, with_ticket)) };
             drop((listed, planned));
-            obstacle.passed(&self.node, began).await?;
+            obstacle.passed(node, began).await?;
         }
     }
 }

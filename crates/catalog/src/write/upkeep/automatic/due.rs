@@ -8,7 +8,7 @@ use holdfast_iceberg::{Manifests, Metadata};
 use holdfast_protocol::is_id_of_job;
 use holdfast_tables::error::Result;
 
-use super::super::expiry::Expiry;
+use super::super::expiry::{Expiry, superseded_ms};
 use super::super::selection::{Rule, select};
 use super::AUTO_UPKEEP;
 use crate::iceberg::TableMetadata;
@@ -136,8 +136,9 @@ async fn due_for_files(files: Files<'_>, table: &Arc<Metadata>) -> Result<Vec<Au
 /// When an expiry will be worth its commit, which adds `added` snapshots. `None` if that takes another commit.
 fn expiry_due_ms(table: &TableMetadata, age: Duration, added: usize) -> Option<i64> {
     let candidates = Expiry::new(table, Duration::ZERO, None)?.candidates;
-    let mut times_ms =
-        Vec::from_iter(candidates.iter().filter_map(|it| Some(table.snapshot_by_id(it.id)?.timestamp_ms)));
+    let superseded_ms = superseded_ms(table);
+    let time_ms = |id| Some(table.snapshot_by_id(id)?.timestamp_ms.max(superseded_ms.get(&id).map_or(0, |it| *it)));
+    let mut times_ms = Vec::from_iter(candidates.iter().filter_map(|it| time_ms(it.id)));
     times_ms.sort_unstable();
     let after = |position: usize, wait: Duration| {
         Some(times_ms.get(position)?.saturating_add(wait.as_millis().try_into().unwrap_or(i64::MAX)))

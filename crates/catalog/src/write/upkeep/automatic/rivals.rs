@@ -67,6 +67,7 @@ impl Catalog {
         {
             let writes = commit.fence.in_use(commit.intent).await?.writes.into_iter().map(|it| it.intent);
             compaction.rivals = writes.filter(Intent::is_rival_of_compaction).collect();
+            compaction.switches = Some(self.upkeep);
         }
         let yielding = Commit { intent: &intent, files: commit.files.clone(), note: commit.note.clone(), ..*commit };
         let settled = self.commit_to_metastore(&yielding).await?;
