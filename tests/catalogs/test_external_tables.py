@@ -12,6 +12,7 @@ import pytest
 
 from harness import Cluster, QueryFailed, wait_until
 from harness.cluster.security import Security
+from harness.known_issues import outcome
 from harness.services import emulators
 from harness.services.gateway import Gateway
 from harness.services.s3 import s3_env
@@ -177,12 +178,87 @@ def test_nobody_names_a_place_outside_or_one_with_the_clusters_files(place, tmp_
         assert "files of the cluster itself" in place.failure(create("t", location), "root"), location
 
 
+def test_a_link_that_is_made_after_the_declaration_leads_to_nothing_private(place, tmp_path):
+    (outside := tmp_path / "a").write_text("private\n")
+    folder, shared = place.folder({"k=1/a": "own\n"}), place.folder({"a": "shared\n"})
+    place.rows(create(folder.name, folder, "s varchar, k bigint", "format = 'TEXTFILE', partitioned_by = ARRAY['k']"))
+    place.rows(f"CALL g.system.sync_partition_metadata('db', '{folder.name}', 'ADD')")
+    read = f"SELECT s FROM g.db.{folder.name} ORDER BY s"
+    (link := folder / "k=1/b").symlink_to(shared / "a")
+    assert place.rows(read) == [("own",), ("shared",)]
+    for target, words in [(outside, "not below"), (place.open / "rules/access.toml", "of the cluster itself")]:
+        link.unlink()
+        link.symlink_to(target)
+        assert words in place.failure(read, "root"), target
+    folder.joinpath("k=1").rename(folder / "_old")
+    folder.joinpath("k=1").symlink_to(tmp_path)
+    assert "not below" in place.failure(read, "root")
+
+
+def with_configs(place: Place, new_cluster, *nodes: str) -> tuple[Cluster, list[Path]]:
+    """Each node's --config has a folder to itself, below the --external-location."""
+    settings = {"catalog": f"g=glue://us-east-1?endpoint={place.gateway.url}", "external_location": place.open}
+    cluster = new_cluster(None, coordinator=settings)
+    folders = [place.folder({"holdfast.toml": "# private\n"}) for _ in nodes]
+    for role, folder in zip(nodes, folders, strict=True):
+        getattr(cluster, f"add_{role}")(config=folder / "holdfast.toml")
+    cluster.wait_ready()
+    return cluster, folders
+
+
+def test_no_nodes_config_is_read(place, new_cluster):
+    cluster, (of_coordinator, of_worker) = with_configs(place, new_cluster, "coordinator", "worker")
+    assert outcome(cluster.client(), create(of_coordinator.name, of_coordinator)) == "PERMISSION_DENIED"
+    cluster.client().query(create(of_worker.name, of_worker, "s varchar"))
+    assert outcome(cluster.client(), f"TABLE g.db.{of_worker.name}") == "PERMISSION_DENIED"
+
+
+def replace(place: Place, name: str) -> None:
+    """As another engine would."""
+    place.glue.delete_table(DatabaseName="db", Name=name)
+    place.glue.create_table(DatabaseName="db", TableInput={"Name": name, "TableType": "MANAGED_TABLE"})
+
+
+def test_a_drop_spares_a_table_that_takes_the_name_while_its_commit_is_noted(place):
+    def replace_after_the_first_look(request):
+        answer = request.forward()
+        if not replaced and client.request("GET", f"/v1/queries/{folder.name}").status == 200:
+            replaced.append(replace(place, folder.name))
+        return answer
+
+    folder, replaced = place.folder({"a": "1\n"}), []
+    client = place.cluster.client(**place.security.client_options("root"))
+    client.query(create(folder.name, folder))
+    place.gateway.on(folder.name, replace_after_the_first_look, float("inf"))
+    assert outcome(client, f"DROP TABLE g.db.{folder.name}", id=folder.name) == "TABLE_NOT_FOUND"
+    assert place.glue.get_table(DatabaseName="db", Name=folder.name)["Table"]["TableType"] == "MANAGED_TABLE"
+    place.glue.delete_table(DatabaseName="db", Name=folder.name)
+
+
 def test_no_table_is_declared_over_one_that_is_restricted_for_its_user(place):
     secret = place.folder({"inner/a": "1\n"}, "around/secret")
     place.rows(create("secret", secret), "root")
     for location in [secret, secret / "inner", secret.parent, place.open / "tables/closed"]:
         assert "the access rules restrict" in place.failure(create("t", location)), location
     place.rows(create("public", place.open / "tables/public"))
+
+
+def test_a_renamed_table_keeps_its_rule_from_one_that_is_declared_over_it(place):
+    folder = place.folder({"a": "7\n"})
+    place.rows(create("secret_moved", folder), "root")
+    place.rows("TABLE g.db.secret_moved", "root")
+    table = place.glue.get_table(DatabaseName="db", Name="secret_moved")["Table"]
+    kept = {key: table[key] for key in ("TableType", "StorageDescriptor", "Parameters")}
+    place.glue.create_table(DatabaseName="db", TableInput=kept | {"Name": "moved"})
+    place.glue.delete_table(DatabaseName="db", Name="secret_moved")
+    ann = place.cluster.client(**place.security.client_options("ann"))
+    outcome(ann, create("over_moved", folder))
+    for name in "moved", "over_moved":
+        assert outcome(ann, f"SELECT n FROM g.db.{name}") in (
+            "PERMISSION_DENIED",
+            "COLUMN_NOT_FOUND",
+            "TABLE_NOT_FOUND",
+        )
 
 
 def test_a_table_that_is_restricted_later_takes_its_rule_to_one_that_was_declared_over_it(place):

@@ -18,6 +18,7 @@ use object_store::ObjectStore;
 
 use crate::aliases::Source;
 use crate::catalog::Catalog;
+use crate::external_locations::ExternalLocations;
 use crate::metastore::{self, Metastore};
 use crate::uncommitted::Uncommitted;
 use crate::write::gate::Neighbours;
@@ -30,7 +31,8 @@ const RETRY_FOR: Duration = Duration::from_secs(4);
 /// Clones share their caches, and so do the catalogs.
 #[derive(Clone, Debug)]
 pub struct Catalogs {
-    by_name: BTreeMap<String, Catalog>,
+    pub(crate) by_name: BTreeMap<String, Catalog>,
+    pub(crate) external_locations: Arc<ExternalLocations>,
     pub(crate) sources: BTreeMap<String, Source>,
     metastores: Arc<Metastores>,
     storage: Storage,
@@ -84,7 +86,13 @@ impl Catalogs {
         };
         let by_name = opened.into_iter().map(|(name, it)| (name.clone(), catalog(it, switches[&name])));
         let sources = urls.iter().map(|given| (given.name.clone(), metastore::source(&given.url))).collect();
-        Ok(Self { by_name: by_name.collect(), sources, metastores, storage: readers.storage })
+        Ok(Self {
+            by_name: by_name.collect(),
+            external_locations: Arc::default(),
+            sources,
+            metastores,
+            storage: readers.storage,
+        })
     }
 
     /// Reads the files of any catalog's tables, with the credentials that it vends.

@@ -1,16 +1,21 @@
 //! Which places SQL may name. One must lie below a folder that the operator has opened, and must have none of the
 //! cluster's own files, and none of a table that is restricted for the user. Symbolic links count as where they lead.
+//! A folder on a disk may gain links and files later, so each query checks those that it has listed.
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use holdfast_connector::TableDefinition;
 use holdfast_metastore::places::{Place, all_places, on_disk, path_of};
 use holdfast_protocol::{ErrorCode, NodeId, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::Result;
+use holdfast_tables::own_files;
 use holdfast_tables::storage::parse_address;
+use itertools::Itertools;
 
+use crate::hive::DeclaredFiles;
 use crate::{Catalogs, Location, Matters, TableName};
 
 /// `holdfast up` keeps this in its folder, beside its logs, its workers' data and its folder of tables.
@@ -19,11 +24,31 @@ const TABLES_OF_UP: &str = "tables";
 /// A worker's folder is named by its id, and has this one in it.
 const OUTPUTS_OF_WORKER: &str = "outputs";
 
-pub struct ExternalLocations {
+const LEADS_OUTSIDE: &str = "a link in it leads to a place that is not below an --external-location";
+const IS_PRIVATE: &str = "it has files of the cluster itself";
+
+#[derive(Debug, Default)]
+pub(crate) struct ExternalLocations {
     /// Those of `--external-location`.
-    pub open: Vec<Address>,
-    /// The ledger and the coordinator's files. The catalogs know the store and the warehouses.
-    pub private: Vec<Address>,
+    open: Vec<Address>,
+    /// The store, the ledger, the warehouses and the coordinator's own files.
+    private: Vec<Address>,
+}
+
+impl DeclaredFiles for ExternalLocations {
+    fn objection(&self, files: &[Address]) -> Option<&'static str> {
+        let [open, private, real] =
+            [&self.open[..], &self.private, files].map(|all| all.iter().map(Address::real).collect_vec());
+        let is_in_any = |file: &Address, places: &[Address]| places.iter().any(|place| is_within(file, place));
+        // Without a link it is where it was declared, perhaps in another cluster that has other locations.
+        if files.iter().zip(&real).any(|(file, real)| file.path != real.path && !is_in_any(real, &open)) {
+            return Some(LEADS_OUTSIDE);
+        }
+        let mut folders = real.iter().filter_map(|file| Some(path_of(file)?.parent()?.to_owned())).unique();
+        let is_private =
+            real.iter().any(|file| is_in_any(file, &private)) || folders.any(|it| is_among_nodes_files(&it));
+        is_private.then_some(IS_PRIVATE)
+    }
 }
 
 /// The place that a `CREATE TABLE` names, if any.
@@ -32,22 +57,26 @@ pub fn named_place(definition: &TableDefinition) -> Result<Option<Address>> {
 }
 
 impl Catalogs {
-    /// Fails unless `table` may be declared at `folder`. `matters` says which tables are restricted for the user.
-    pub async fn check_place(
-        &self,
-        table: &TableName,
-        folder: &Address,
-        rules: ExternalLocations,
-        matters: Matters<'_>,
-    ) -> Result<()> {
-        let denied =
-            |why: &str| QueryError::new(ErrorCode::PermissionDenied, format!("SQL may not name {folder}: {why}"));
-        let ExternalLocations { open, mut private } = rules;
+    /// Lets SQL name the places below `open`. `ledger` is the ledger's URL.
+    pub fn opening_to_sql(mut self, open: &[Address], ledger: &str) -> Self {
+        let mut private = Vec::from_iter(own_files::all().iter().cloned().chain(Address::parse(ledger).ok()));
         for (_, catalog) in self.iter() {
             private.extend(catalog.readers.store.iter().chain(catalog.metastore.closed_root()).cloned());
         }
-        let (name, own) = (table.clone(), folder.clone());
+        self.external_locations = Arc::new(ExternalLocations { open: open.to_vec(), private });
+        for catalog in self.by_name.values_mut() {
+            catalog.readers.check_declared_files_by(self.external_locations.clone());
+        }
+        self
+    }
+
+    /// Fails unless `table` may be declared at `folder`. `matters` says which tables are restricted for the user.
+    pub async fn check_place(&self, table: &TableName, folder: &Address, matters: Matters<'_>) -> Result<()> {
+        let denied =
+            |why: &str| QueryError::new(ErrorCode::PermissionDenied, format!("SQL may not name {folder}: {why}"));
+        let (name, own, locations) = (table.clone(), folder.clone(), self.external_locations.clone());
         let inspect = move || {
+            let ExternalLocations { open, private } = &*locations;
             let is_open = |place: &Address| open.iter().any(|root| lies_in(place, root));
             // Nothing outside is looked at, since the answer would tell of it.
             if !is_open(&own) {
@@ -61,10 +90,8 @@ impl Catalogs {
                     || path_of(place).is_some_and(|path| has_files_of_nodes(&path))
             };
             Ok(match () {
-                () if !reached.iter().all(is_open) => {
-                    Err("a link in it leads to a place that is not below an --external-location")
-                }
-                () if reached.iter().any(is_private) => Err("it has files of the cluster itself"),
+                () if !reached.iter().all(is_open) => Err(LEADS_OUTSIDE),
+                () if reached.iter().any(is_private) => Err(IS_PRIVATE),
                 () => Ok(reached),
             })
         };
@@ -85,24 +112,36 @@ impl Catalogs {
 }
 
 fn lies_in(place: &Address, folder: &Address) -> bool {
-    place.volume == folder.volume && place.real().path.prefix_matches(&folder.real().path)
+    is_within(&place.real(), &folder.real())
 }
 
-/// Workers and `holdfast up` do not tell a coordinator where they keep their files, so those are known by their names.
+/// Of addresses without links.
+fn is_within(place: &Address, folder: &Address) -> bool {
+    place.volume == folder.volume && place.path.prefix_matches(&folder.path)
+}
+
 fn has_files_of_nodes(path: &Path) -> bool {
-    let is_workers = |folder: &Path| {
-        let name = folder.file_name().and_then(|name| name.to_str()).unwrap_or_default();
-        name.parse().is_ok_and(|id: NodeId| id.to_string() == name) && folder.join(OUTPUTS_OF_WORKER).is_dir()
-    };
-    let is_ups = |folder: &Path| folder.join(SECRET_OF_UP).exists() && !path.starts_with(folder.join(TABLES_OF_UP));
     let mut unvisited = vec![PathBuf::from(path)];
     while let Some(folder) = unvisited.pop() {
-        if is_workers(&folder) || is_ups(&folder) {
+        if is_of_nodes(&folder, path) {
             return true;
         }
         let within = fs::read_dir(folder).into_iter().flatten().flatten();
         unvisited
             .extend(within.filter(|entry| entry.file_type().is_ok_and(|it| it.is_dir())).map(|entry| entry.path()));
     }
-    path.ancestors().any(|folder| is_workers(folder) || is_ups(folder))
+    is_among_nodes_files(path)
+}
+
+fn is_among_nodes_files(path: &Path) -> bool {
+    path.ancestors().any(|folder| is_of_nodes(folder, path))
+}
+
+/// Whether a folder within `path`, or around it, makes that private. Workers and `holdfast up` do not tell a coordinator where
+/// they keep their files, so those are known by their names.
+fn is_of_nodes(folder: &Path, path: &Path) -> bool {
+    let name = folder.file_name().and_then(|name| name.to_str()).unwrap_or_default();
+    let is_workers =
+        name.parse().is_ok_and(|id: NodeId| id.to_string() == name) && folder.join(OUTPUTS_OF_WORKER).is_dir();
+    is_workers || (folder.join(SECRET_OF_UP).exists() && !path.starts_with(folder.join(TABLES_OF_UP)))
 }

@@ -20,7 +20,7 @@ mod write;
 pub use aliases::{Alias, Location, Matters};
 pub use catalog::Catalog;
 pub use catalogs::Catalogs;
-pub use external_locations::{ExternalLocations, named_place};
+pub use external_locations::named_place;
 pub use found::Found;
 pub use holdfast_connector::{
     Alteration, Automatic, ColumnChange, ColumnDefinition, ColumnLineage, DEFAULT_CATALOG, DEFAULT_SCHEMA, IfExists,

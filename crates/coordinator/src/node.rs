@@ -82,6 +82,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         .packing_footers_in(&store)
         .noting_mounts_in(&store)
         .checkpointing_in(&store)
+        .opening_to_sql(&settings.external_location, &settings.ledger)
         .remembering_in(Arc::new(WarehousePositions::new(ledger.clone())));
 
     // If the ledger or the store is down the node starts anyway, and answers 503 until it has checked them.

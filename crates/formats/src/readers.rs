@@ -12,7 +12,7 @@ use holdfast_tables::storage::Storage;
 use object_store::ObjectStore;
 
 use crate::folder::Folders;
-use crate::hive::Hive;
+use crate::hive::{DeclaredFiles, Hive};
 use crate::iceberg::{Iceberg, Wanted};
 use crate::{Definition, refuse_overlap};
 
@@ -43,6 +43,10 @@ impl Readers {
     /// Shares the footers of large tables with other coordinators, and with later ones.
     pub fn packing_footers_in(self, store: Arc<dyn ObjectStore>) -> Self {
         Self { folders: self.folders.packing_footers_in(store), ..self }
+    }
+
+    pub fn check_declared_files_by(&mut self, rule: Arc<dyn DeclaredFiles>) {
+        self.hive.declared_files = Some(rule);
     }
 
     /// An empty listing is an empty table only if its folder is known to exist.

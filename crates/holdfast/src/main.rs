@@ -66,6 +66,7 @@ fn main() -> ExitCode {
 fn run() -> anyhow::Result<ExitCode> {
     let command = command();
     let matches = settings::parse(&command, std::env::args_os().collect()).unwrap_or_else(|error| error.exit());
+    holdfast_tables::own_files::set(settings::own_files(&matches));
     match Command::from_arg_matches(&matches)? {
         Command::Up(settings) => on_this_thread(up::run(settings, up::NodeArguments::new(&command, &matches))),
         Command::Coordinator(settings) => node::run(*settings, |_| None, holdfast_coordinator::run),

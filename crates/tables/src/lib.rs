@@ -19,6 +19,7 @@ pub mod memory;
 pub mod off_thread;
 pub mod only_values;
 pub mod overwrites;
+pub mod own_files;
 mod pace;
 pub mod page_index;
 mod pandas;

@@ -5,7 +5,7 @@
 //! once. Any later try only looks, and if it never sees the effect, the outcome is unknown. Registering partitions makes the
 //! metastore agree with the folders as they are then, and so may be repeated.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use holdfast_connector::{IfExists, PartitionSync, Request};
@@ -23,6 +23,7 @@ use crate::{Catalog, TableName};
 const SENT: Bytes = Bytes::from_static(b"{}");
 /// How long a request whose answer was lost is given to show its effect. The metastore's clients wait less for an answer.
 const LATEST_ARRIVAL: Duration = Duration::from_secs(30);
+const QUICK_LOOK: Duration = Duration::from_millis(250);
 const LONGEST_NAME: usize = 128;
 
 /// A table is named by its `Description::identity`, since another may get its name while the statement runs.
@@ -140,7 +141,10 @@ impl Catalog {
             }
             _ => {
                 commit.fence.note(SENT).await?;
-                tables.drop_table(schema, name).await
+                match self.look_before_drop(commit, change).await {
+                    Some(verdict) => return Ok(verdict.into()),
+                    None => tables.drop_table(schema, name).await,
+                }
             }
         };
         match sent {
@@ -150,6 +154,23 @@ impl Catalog {
             Err(error) => {
                 let found = look().await.map_err(Unsettled::InDoubt)?;
                 Ok(verdict(intent, change, &found, false).unwrap_or(Verdict::Refused(error)).into())
+            }
+        }
+    }
+
+    /// The note takes its time, in which the name may pass to another table. So the request follows a look at once, and one
+    /// that was slow, or during which the owner was frozen, does not count. `None` if the request is to be sent.
+    async fn look_before_drop(&self, commit: &Commit<'_>, change: &ExternalChange) -> Option<Verdict> {
+        let (intent, mut patience) = (commit.intent, QUICK_LOOK);
+        loop {
+            let began = Instant::now();
+            match self.metastore.load(&intent.schema, &intent.name).await {
+                // Nothing has been sent.
+                Err(error) => return Some(Verdict::Refused(error)),
+                Ok(found) if let Some(verdict) = verdict(intent, change, &found, false) => return Some(verdict),
+                Ok(_) if began.elapsed() < patience => return None,
+                // The metastore may always be slow.
+                Ok(_) => patience *= 2,
             }
         }
     }

@@ -57,6 +57,12 @@ pub struct Partition {
     pub folder: Option<Folder>,
 }
 
+/// Decides which files on a disk a table may have that SQL has declared. Links and files may come after its declaration.
+pub trait DeclaredFiles: std::fmt::Debug + Send + Sync {
+    /// Why a query may not read these, if so. It looks at the disk.
+    fn objection(&self, files: &[Address]) -> Option<&'static str>;
+}
+
 #[derive(Clone, Debug)]
 pub struct Hive {
     footers: Footers,
@@ -64,6 +70,7 @@ pub struct Hive {
     moves: Moves,
     /// Where the engine writes and deletes, and so where no partition may be.
     store: Option<Address>,
+    pub(crate) declared_files: Option<Arc<dyn DeclaredFiles>>,
     /// Of partitioned tables, by their folder, columns and number of partitions. They serve only for planning.
     estimates: Cache<(String, Vec<Field>, usize), Statistics>,
 }
@@ -71,7 +78,14 @@ pub struct Hive {
 impl Hive {
     pub fn new(footers: Footers, store: Option<Address>) -> Self {
         let estimates = Cache::builder().max_capacity(REMEMBERED_ESTIMATES).time_to_live(ESTIMATES_LAST).build();
-        Self { footers, reads: Arc::new(Semaphore::new(CONCURRENT_READS)), moves: Moves::new(), store, estimates }
+        Self {
+            footers,
+            reads: Arc::new(Semaphore::new(CONCURRENT_READS)),
+            moves: Moves::new(),
+            store,
+            declared_files: None,
+            estimates,
+        }
     }
 
     pub async fn pin(&self, table: HiveTable) -> Result<Arc<HiveSnapshot>> {

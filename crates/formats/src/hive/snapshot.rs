@@ -260,6 +260,9 @@ impl HiveSnapshot {
         if let Some(log) = log {
             files = log.committed(&location, files)?;
         }
+        if location.volume == Volume::Disk {
+            self.check_declared(&name, &files).await?;
+        }
         let data = |file: PinnedFile| {
             let format = self.formats.of(&file, lines.as_ref())?;
             Ok(Arc::new(DataFile { constants: self.constants[position].clone(), ..DataFile::new(file, format) }))
@@ -273,6 +276,16 @@ impl HiveSnapshot {
                  add recursive-directories=true or false to the catalog's URL"
             ))),
             None => Ok((position, files.into_iter().map(data).collect::<Result<_>>()?)),
+        }
+    }
+
+    async fn check_declared(&self, name: &str, files: &[PinnedFile]) -> Result<()> {
+        let is_declared = self.table.description.parameters.contains_key(TOKEN_PARAMETER);
+        let Some(rule) = self.hive.declared_files.clone().filter(|_| is_declared) else { return Ok(()) };
+        let files: Vec<_> = files.iter().map(PinnedFile::address).try_collect()?;
+        match off_thread(move || Ok(rule.objection(&files))).await? {
+            Some(why) => Err(QueryError::new(ErrorCode::PermissionDenied, format!("{name} may not be read: {why}"))),
+            None => Ok(()),
         }
     }
 

@@ -4,6 +4,7 @@
 //! declarations, so a new option gets its variable and its key without being named again.
 
 mod file;
+mod own_files;
 mod reference;
 
 use std::ffi::OsString;
@@ -14,6 +15,7 @@ use clap::error::ErrorKind;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Command};
 
+pub use self::own_files::own_files;
 pub use self::reference::reference;
 
 const CONFIG: &str = "config";

@@ -17,10 +17,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use holdfast_sharing::{Shares, Ticket};
 use holdfast_store::{Address, Volume};
-use holdfast_tables::error::Result;
+use holdfast_tables::error::{Result, internal};
 use holdfast_tables::file::PinnedFile;
 use holdfast_tables::footer::{Footer, Footers};
 use holdfast_tables::memory::ReadMemory;
+use holdfast_tables::own_files;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -102,6 +103,9 @@ impl Requester {
     pub async fn read_listed(&self, file: &PinnedFile, range: Range<u64>) -> Result<Bytes> {
         let (address, (e_tag, _)) = (file.address()?, file.listed_version()?);
         if address.volume == Volume::Disk {
+            // The coordinator has refused only its own.
+            let file = address.clone();
+            tokio::task::spawn_blocking(move || own_files::refuse(&file)).await.map_err(internal)??;
             return self.fetcher.footers.storage().read_range(&address, Some(e_tag), range).await;
         }
         let (mut requests, source) = (Request::for_ranges(&[range]), Source::Listed(&address, e_tag));

@@ -1,11 +1,9 @@
 //! The right to name a place in SQL.
 
-use holdfast_catalog::{Alias, ExternalLocations, TableDefinition, TableName, named_place};
+use holdfast_catalog::{Alias, TableDefinition, TableName, named_place};
 use holdfast_protocol::QueryError;
-use holdfast_store::Address;
 
 use super::VisibleTables;
-use crate::Settings;
 use crate::access::rules::Right;
 
 impl VisibleTables<'_> {
@@ -21,15 +19,6 @@ impl VisibleTables<'_> {
         }
         let is_restricted =
             |alias: &Alias| self.rights.may_lose(Right::Read, table, &Alias { is_target: true, ..alias.clone() });
-        self.node.catalogs.check_place(table, &place, locations(&self.node.settings), &is_restricted).await
-    }
-}
-
-fn locations(Settings { external_location, ledger, access, limits, node, .. }: &Settings) -> ExternalLocations {
-    let files = [access, limits, &node.users, &node.tls_cert, &node.tls_key, &node.tls_ca];
-    let private = files.into_iter().filter_map(|file| file.as_ref()?.to_str()).chain([ledger.as_str()]);
-    ExternalLocations {
-        open: external_location.clone(),
-        private: private.filter_map(|it| Address::parse(it).ok()).collect(),
+        self.node.catalogs.check_place(table, &place, &is_restricted).await
     }
 }
