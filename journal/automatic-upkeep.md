@@ -60,7 +60,7 @@ With default settings, a table of 150 commits and an age of 10 s had 1 file and 
 A REST catalog of 2,000 empty tables with the option took 2,003 requests in the first 30 s, and then 2 in each 30 s, besides a load of each table whenever its idle time had doubled.
 
 ## An independent check
-Five tables, in a warehouse and through REST, each had a writer that kept a model and a reader that compared with it. The writers ran 16 kinds of statement, with rollbacks, renames, and PyIceberg's appends and tags among them.
+Five tables, in a warehouse and through REST, each had a writer that kept a model and a reader that compared with it. The writers ran 15 kinds of statement, with rollbacks, renames, and PyIceberg's appends and tags among them.
 The age was 3 s, and one of three coordinators was killed or frozen every 20 s. In two runs of three minutes, before and after the fixes below, no answer was wrong, no file was missing, and no statement failed but for a snapshot that had expired before it was sent.
 Then 20 statements were each held at their commit while each kind of job ran, and none failed.
 
