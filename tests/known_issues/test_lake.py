@@ -59,3 +59,15 @@ def test_no_node_reads_the_config_of_another(place, new_cluster):  # noqa: F811
         client = Client([cluster.coordinators[0].url])
         outcome(client, create(of_peer.name, of_peer, "s varchar"))
     assert outcome(client, f"TABLE g.db.{of_peer.name}") in ("PERMISSION_DENIED", "TABLE_NOT_FOUND")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-csv-notes-that-look-like-rows.md")
+@pytest.mark.parametrize(
+    "text", ["town\nBonn\nKiel\n(2 rows)\n", "Bonn,west\nKiel,north\n"], ids=["footer", "no header"]
+)
+def test_a_csv_file_gives_its_rows_or_is_refused(new_cluster, tmp_path, text):
+    with scene():
+        (tmp_path / "tables/t").mkdir(parents=True)
+        (tmp_path / "tables/t/towns.csv").write_text(text)
+        client = new_cluster(tmp_path / "tables").start(1, 1).client()
+    assert outcome(client, "SELECT count(*) FROM t") in ([(2,)], "CORRUPT_FILE")

@@ -1,0 +1,15 @@
+# In a folder of CSV files, a line that is no data is read as a row if it looks like one, and a first row of plain words as the header
+Kind: wrong. State: open.
+
+**Found by** an independent test of files as people save them.
+
+**Showed.** A comment, a title, or a footer such as `(2 rows)` is read as data if it has as many fields as the rows, and the columns are text. So is a row of totals that is not the last.
+A file without a header loses its first row if that has only words which do not recur below it.
+
+**Cause.** A CSV file does not say which of its lines are data. These lines differ from rows and from a header neither in their shape nor in their types.
+
+**Fix.** None is known that does not refuse sound files of text.
+
+**Workaround.** Remove such lines, and give each file a header. Or declare the table, with `skip_header_line_count` and `skip_footer_line_count`.
+
+**Test.** `tests/known_issues/test_lake.py::test_a_csv_file_gives_its_rows_or_is_refused`
