@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
+from urllib.parse import unquote
 
 from harness import Cluster, QueryFailed, paths
 from harness.services.etcd import Etcd
@@ -49,24 +50,33 @@ class Traffic:
             self._counts[name] += count
 
     def take(self) -> dict[str, float]:
-        """The counts for each statement, since the last call. It prints the listed keys by folder."""
+        """The counts for each statement, since the last call. It prints them by kind and folder."""
         with self._lock:
             counts, self._counts = self._counts, Counter()
         names = [f"{place} {what}" for place in ("warehouse", "store") for what in ("requests", "keys")]
         statements = max(counts["statements"], 1)
-        print({name: count for name, count in counts.items() if name.endswith("/") and count})
+        print({name: round(count / statements, 2) for name, count in sorted(counts.items()) if name.endswith("/")})
         return {"statements": statements} | {name: counts[name] / statements for name in names}
 
     def _count(self, request: Request) -> Answer:
         self._gateway.seen.clear()
         answer, place = request.forward(), "warehouse" if self._warehouse in str(request) else "store"
         self.add(f"{place} requests")
+        self.add(f"{place} {_kind_of(request)}")
         if "list-type" in request.path:
             self.add(f"{place} keys", keys := answer.body.count(b"<Key>"))
             pattern = rb"<Key>\w+/(\w+/)" if place == "store" else rb"<Key>[^<]*/([a-z_.]+/)"
             if folder := re.search(pattern, answer.body):
-                self.add(f"{place} {folder[1].decode()}", keys)
+                self.add(f"{place} keys {folder[1].decode()}", keys)
         return answer
+
+
+def _kind_of(request: Request) -> str:
+    """Its method and folders, without the names of queries and tables: `LIST archive/runs/`."""
+    prefix = re.search(r"[?&]prefix=([^&]*)", request.path)
+    key = unquote(prefix[1]) if prefix else request.path.partition("?")[0].split("/", 2)[-1]
+    folders = [name for name in key.split("/")[1:-1] if re.fullmatch(r"[a-z_.-]+", name)]
+    return f"{'LIST' if prefix else request.method} {'/'.join(folders)}/"
 
 
 class Workload:

@@ -1,13 +1,15 @@
 """No duty of the collector waits behind another, behind one query, or behind a coordinator that cannot do it."""
 
+import re
 import secrets
 from pathlib import Path
 
 from harness import Client, Cluster, wait_until
-from harness.services.gateway import Answer, Gateway
-from harness.services.s3 import s3_env
+from harness.services.gateway import Answer, Gateway, Request
+from harness.services.s3 import BUCKET, s3_env
 from harness.system.files import matches
 from harness.workloads.lake import ALWAYS
+from harness.workloads.stalled import StalledScan
 
 PAGED = "SELECT o_comment FROM orders WHERE o_orderkey < 20000"
 BRISK = {"sweep_seconds": 1, "retention_seconds": 2}
@@ -97,6 +99,45 @@ def test_a_result_expires_though_the_store_is_too_full_to_retire_its_query(new_c
     query = run(cluster.client(), f"{PAGED} -- {secrets.token_hex(4000)}")
     wait_until(lambda: not stored(s3, cluster, "pages/"), "its pages to go", timeout=60)
     assert cluster.client().request("GET", f"/v1/queries/{query}").status == 410
+
+
+def test_garbage_goes_though_the_store_cannot_delete_a_thousand_objects_in_time(new_cluster, tables, s3):
+    def delete(request: Request) -> Answer | None:
+        return request.forward() if request.body.count(b"<Key>") <= 100 else None
+
+    with Gateway(s3.endpoint) as gateway:
+        cluster = new_cluster(tables, store=s3.new_url(), env=s3_env(gateway.url))
+        first = cluster.add_coordinator()
+        query = cluster.start(0, 1).client().query("SELECT 1").id
+        first.kill()
+        for task in range(250):
+            key = f"{cluster.store.split('/', 3)[3]}/outputs/{query}/s9-t{task}-e1-a9"
+            s3.client.put_object(Bucket=BUCKET, Key=key, Body=b"rows")
+        gateway.on(r"^POST \S*\?delete", delete, ALWAYS)
+        cluster.add_coordinator()
+        wait_until(lambda: not stored(s3, cluster, "outputs/"), "the outputs to go", timeout=60)
+
+
+def test_a_sweep_that_cannot_delete_reads_no_bundle_again(new_cluster, tpch_on_s3, services, s3, proxy, history):
+    def refusals() -> int:
+        return sum(it.method == "POST" and b".bundle" in it.body for it in list(gateway.seen))
+
+    def reads() -> int:
+        is_read = re.compile(r"GET \S*/(%s)\b" % "|".join(bundles)).match
+        return sum(bool(is_read(str(it))) for it in list(gateway.seen))
+
+    with Gateway(s3.endpoint) as gateway:
+        gateway.on(r"^POST \S*\?delete", lambda _: Answer(403, b"<Error><Code>AccessDenied</Code></Error>"), ALWAYS)
+        cluster = new_cluster(tpch_on_s3, **services | {"env": s3_env(gateway.url)}, worker_env=proxy.env)
+        settings = {"inline_result_bytes": 0, "sweep_seconds": 1}
+        scan = StalledScan(cluster, s3, proxy, history, "adaptive", settings, write_behind_after_ms=200)
+        scan.wait_until_saved()
+        bundles = scan.saved_objects()
+        proxy.hold("/pages/")
+        wait_until(lambda: refusals() >= 3, "the scan to be released", timeout=120)
+        before, refused = reads(), refusals()
+        wait_until(lambda: refusals() >= refused + 4, "more sweeps")
+        assert reads() == before > 0
 
 
 def test_a_late_output_goes_though_the_store_lists_many_empty_folders(new_cluster, tpch):

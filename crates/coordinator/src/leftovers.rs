@@ -3,7 +3,8 @@
 //!
 //! Each write puts a note in the store before it is accepted, so that whichever coordinator collects can find its folder.
 //! What is garbage follows from the query's log alone, once that has ended. A worker that was paused may finish a file
-//! later still, so the folder is looked at again, ever more seldom, until the query expires. It is looked
+//! later still, so the folder is looked at again, ever more seldom, until the query expires. If every attempt
+//! has won, there is no such worker, and the looks end after a few minutes. It is looked
 //! at once in any case: the ledger keeps a write's verdict until then, and for as long as a lease or
 //! [the deletion delay](holdfast_catalog::Catalog::deletion_delay) keeps its files.
 
@@ -13,7 +14,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use holdfast_catalog::{Catalog, Collected, Ended, Intent};
 use holdfast_ledger::Found;
-use holdfast_protocol::{Change, ErrorCode, QueryError, QueryId, QueryLog, QueryState, keys};
+use holdfast_protocol::{Change, ErrorCode, QueryError, QueryId, QueryLog, QueryState, QueryStats, keys};
+use holdfast_store::Hedging;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 
 use crate::collector::notes::Notes;
@@ -29,6 +31,9 @@ const PURGE_PATIENCE: Duration = Duration::from_hours(24);
 /// For so long, or a quarter of the retention, a `DROP` is looked at again, however short the deletion delay is. A late
 /// request of it may hide a table, which only its note leads to.
 const WATCH_FOR_LATE_REQUESTS: Duration = Duration::from_hours(1);
+
+/// For so long a write is looked at again, though nothing can be left of it. Later looks would be most of the collector's work.
+const WATCH_OF_UNEVENTFUL_WRITE: Duration = Duration::from_mins(3);
 
 /// What is left to do for a write after a look at it. Times are on the ledger's clock.
 enum Next {
@@ -52,7 +57,9 @@ pub async fn expect(node: &NodeContext, query: &QueryId, change: &Change) -> Res
     let intent = Intent::decode(&change.intent)?;
     if intent.changes_anything() {
         let note = keys::write(query, &change.token).into();
-        node.store.put(&note, encode_note(&intent, &change.intent).into()).await.map_err(unavailable)?;
+        // A copy that comes too late is a note that no query owns, which is collected.
+        let put = node.store.put(&note, encode_note(&intent, &change.intent).into());
+        Hedging::Writes.scope(put).await.map_err(unavailable)?;
     }
     let Some(catalog) = node.catalogs.get(&intent.catalog) else { return Ok(None) };
     if change.has_rows {
@@ -210,11 +217,12 @@ impl Leftovers {
             Ended { query: &log.id, is_applied, is_unknown, by, note: &log.note, is_foreign, is_overdue, is_due };
         // A drop that ended unknown may have hidden a relation. Its own is then purged, and any other is put back.
         let ended = Ended { is_applied: is_applied || (is_unknown && intent.drops()), ..ended };
-        let mut next = Next::Collected(Some(again_us));
+        let (mut next, mut is_tidy) = (Next::Collected(Some(again_us)), true);
         if (is_settled || is_unknown)
             && let Err(error) = memory.run_repeatable(|| catalog.tidy(&intent, ended, queries)).await
         {
             tracing::warn!(%error, target = %intent, "what a commit left in its catalog was not collected");
+            is_tidy = false;
             // A table may be waiting to be put back, which only the note leads to.
             if intent.drops() {
                 return Ok(if is_overdue { next } else { Next::Deferred(again_us) });
@@ -230,7 +238,14 @@ impl Leftovers {
             next = Next::Deferred(again_us);
         }
         if delay.is_none() {
-            return Ok(next);
+            let is_over = is_applied && !is_foreign && intent.writes_existing_table() && is_uneventful(&log.stats);
+            let retention = Duration::from_secs(node.settings.retention_seconds);
+            return Ok(match next {
+                Next::Collected(_) if is_over && is_tidy => {
+                    Next::Collected(Some(next_look_at_uneventful(ended_at_us, again_us, retention)))
+                }
+                next => next,
+            });
         }
         if !is_due {
             let due_us = purge_at_us.min(again_us);
@@ -261,6 +276,18 @@ impl Leftovers {
     async fn remove(&self, note: &ObjectMeta) -> Result<Next, QueryError> {
         self.store.delete(&note.location).await.map(|()| Next::Collected(None)).map_err(unavailable)
     }
+}
+
+/// Whether one owner ran it, and each task once. Then no attempt is left that could write a file.
+fn is_uneventful(stats: &QueryStats) -> bool {
+    stats.takeovers == 0 && stats.tasks_rerun == 0 && stats.attempts <= stats.tasks_finished
+}
+
+/// Once its watch is over, only its note remains to be removed, when the query has expired.
+fn next_look_at_uneventful(ended_at_us: i64, again_us: i64, retention: Duration) -> i64 {
+    let after = |age: Duration| ended_at_us.saturating_add(age.as_micros().try_into().unwrap_or(i64::MAX));
+    let expired_us = after(retention.saturating_add(retention / 8));
+    if again_us <= after(WATCH_OF_UNEVENTFUL_WRITE) { again_us } else { again_us.max(expired_us) }
 }
 
 /// Removes the files of the attempts that have lost. Returns false if they have to stay for now.
@@ -311,6 +338,18 @@ pub fn decode_note(note: &[u8]) -> Result<Intent, QueryError> {
 
 pub fn unavailable(error: object_store::Error) -> QueryError {
     QueryError::new(ErrorCode::StoreUnavailable, format!("cannot reach the store: {error}"))
+}
+
+#[test]
+fn the_looks_at_an_uneventful_write_do_not_grow_with_its_age() {
+    const MINUTE_US: i64 = 60_000_000;
+    let next = |now_us: &i64| Some(next_look_at_uneventful(0, now_us + now_us / 2, Duration::from_hours(24)));
+    let looks = std::iter::successors(Some(MINUTE_US), next).map(|at_us| at_us / MINUTE_US);
+    assert_eq!(Vec::from_iter(looks.take(4)), [1, 1, 2, 27 * 60]);
+
+    let calm = || QueryStats { tasks: 2, tasks_finished: 2, attempts: 2, ..QueryStats::default() };
+    let others = [QueryStats { attempts: 3, ..calm() }, QueryStats { takeovers: 1, ..calm() }];
+    assert!(is_uneventful(&calm()) && !others.iter().any(is_uneventful));
 }
 
 #[test]

@@ -2,6 +2,9 @@
 //!
 //! Eviction is GreedyDual-Size-Frequency. An entry's priority is the work that it has saved for each of its bytes, plus the
 //! highest priority that had been evicted when it was last used. That floor rises, so what is never used goes in the end.
+//!
+//! Steady writes leave entries for files and snapshots that no query will read again. So one that is cheap to make also goes
+//! when it has not been used for a while, though there is room.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -19,6 +22,9 @@ const MOST_REPLY_BYTES: usize = 32 << 20;
 const MOST_VARIANTS: usize = 256;
 /// An eviction goes through all entries, so it frees this part of the capacity at once.
 const EVICTED_PARTS: usize = 8;
+/// Less work than scanning so many rows is cheap. A large table's entries have more.
+const CHEAP_WORK: u64 = 1 << 20;
+const MOST_IDLE_MINUTES: u8 = 10;
 
 pub struct Cache {
     capacity_bytes: usize,
@@ -37,6 +43,7 @@ struct Slot {
     entry: Arc<Entry>,
     bytes: usize,
     uses: u32,
+    idle_minutes: u8,
     priority: f64,
 }
 
@@ -44,6 +51,7 @@ impl Slot {
     fn touch(&mut self, floor: f64) {
         /// Without a limit, the entries of a dashboard that was once busy would stay for ever.
         const MOST_USES: u32 = 8;
+        self.idle_minutes = 0;
         self.uses = (self.uses + 1).min(MOST_USES);
         self.priority = floor + f64::from(self.uses) * self.entry.contents.work as f64 / self.bytes as f64;
     }
@@ -71,7 +79,7 @@ impl Cache {
         if let Some(replaced) = variants.iter().position(is_same).or_else(surplus) {
             state.bytes -= variants.remove(replaced).bytes;
         }
-        let mut slot = Slot { bytes: entry.bytes(), entry, uses: 0, priority: 0. };
+        let mut slot = Slot { bytes: entry.bytes(), entry, uses: 0, idle_minutes: 0, priority: 0. };
         slot.touch(state.floor);
         state.bytes += slot.bytes;
         variants.reserve_exact(1);
@@ -79,6 +87,14 @@ impl Cache {
         if state.bytes > self.capacity_bytes {
             state.shrink_to(self.capacity_bytes - self.capacity_bytes / EVICTED_PARTS);
         }
+    }
+
+    /// Call it once a minute.
+    pub fn forget_idle(&self) {
+        self.state.lock().retain(|slot| {
+            slot.idle_minutes = slot.idle_minutes.saturating_add(1);
+            slot.idle_minutes < MOST_IDLE_MINUTES || slot.entry.contents.work >= CHEAP_WORK
+        });
     }
 
     pub fn keys(&self) -> Vec<ReuseKey> {
@@ -116,18 +132,22 @@ impl State {
             tied_bytes = bytes + if priority == self.floor { tied_bytes } else { 0 };
             (self.floor, self.bytes) = (priority, self.bytes - bytes);
         }
-        self.bytes = 0;
-        let mut stays = |slot: &Slot| {
-            let goes = slot.priority < self.floor || (slot.priority == self.floor && tied_bytes > 0);
-            if slot.priority == self.floor {
+        let floor = self.floor;
+        self.retain(|slot| {
+            let goes = slot.priority < floor || (slot.priority == floor && tied_bytes > 0);
+            if slot.priority == floor {
                 tied_bytes = tied_bytes.saturating_sub(slot.bytes);
             }
-            self.bytes += if goes { 0 } else { slot.bytes };
             !goes
-        };
+        });
+    }
+
+    fn retain(&mut self, mut stays: impl FnMut(&mut Slot) -> bool) {
+        self.bytes = 0;
         self.slots.retain(|_, of_key| {
             of_key.retain(|_, variants| {
-                variants.retain(&mut stays);
+                variants.retain_mut(&mut stays);
+                self.bytes += variants.iter().map(|slot| slot.bytes).sum::<usize>();
                 !variants.is_empty()
             });
             of_key.shrink_to(2 * of_key.len());
@@ -167,6 +187,20 @@ mod tests {
 
     fn has(cache: &Cache, extent: u8) -> bool {
         !cache.hits(&lookup(&[extent])).is_empty()
+    }
+
+    #[test]
+    fn an_entry_that_is_cheap_and_idle_goes_though_there_is_room() {
+        let cache = Cache::new(1 << 20);
+        for (extent, work) in [(1, CHEAP_WORK - 1), (2, CHEAP_WORK - 1), (3, CHEAP_WORK)] {
+            cache.keep(entry(&[extent], 100, work));
+        }
+        let full_bytes = cache.bytes();
+        for _ in 0..MOST_IDLE_MINUTES {
+            assert!(has(&cache, 1) && cache.bytes() == full_bytes);
+            cache.forget_idle();
+        }
+        assert_eq!(([1, 2, 3].map(|it| has(&cache, it)), cache.bytes()), ([true, false, true], full_bytes / 3 * 2));
     }
 
     #[test]

@@ -16,6 +16,7 @@ use holdfast_tables::invalid_text::bytes_column;
 use holdfast_tables::memory::{ReadMemory, Reading};
 use holdfast_tables::overwrites::{Accepted, Written};
 use holdfast_tables::schema::{TableColumn, schema_of};
+use holdfast_tables::small_files::Expiry;
 use moka::future::Cache;
 use roaring::RoaringTreemap;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore};
@@ -75,8 +76,8 @@ impl DeleteFiles {
             footers,
             columns,
             memory,
-            positions: positions.build(),
-            vectors: vectors.build(),
+            positions: positions.expire_after(Expiry(|file: &Arc<PinnedFile>, _| file.size)).build(),
+            vectors: vectors.expire_after(Expiry(|(file, _): &(Arc<PinnedFile>, _), _| file.size)).build(),
             keys: keys.build(),
             accepted: Accepted::default(),
         }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
 use holdfast_sharing::Ticket;
+use holdfast_store::Hedging;
 use object_store::path::Path;
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, PutPayload, Result};
 use tokio::runtime::Handle;
@@ -94,10 +95,11 @@ impl Upload {
     pub async fn finish(mut self) -> Result<()> {
         if self.multipart.is_none() {
             let (store, path, payload) = (self.access.store.clone(), self.path.clone(), self.take_pending().await);
-            return self
-                .access
-                .send(payload.content_length(), async move { store.put(&path, payload).await.map(drop) })
-                .await;
+            let bytes = payload.content_length();
+            // The name is this attempt's alone, so a late copy has the same bytes. If it brings back an object that was
+            // deleted, the collector finds that as it finds a paused worker's.
+            let put = Hedging::Writes.scope(async move { store.put(&path, payload).await.map(drop) });
+            return self.access.send(bytes, put).await;
         }
         self.send_part().await?;
         while self.parts.try_next().await?.is_some() {}

@@ -26,6 +26,8 @@ pub struct Requests {
     pub deletes: u64,
     /// Requests given up on. "No such object" and a failed condition are answers, not failures.
     pub failures: u64,
+    /// Extra copies of requests that were late. They are in no other count.
+    pub hedges: u64,
     pub bytes_read: u64,
     pub bytes_written: u64,
 }
@@ -35,6 +37,7 @@ static PUTS: AtomicU64 = AtomicU64::new(0);
 static LISTS: AtomicU64 = AtomicU64::new(0);
 static DELETES: AtomicU64 = AtomicU64::new(0);
 static FAILURES: AtomicU64 = AtomicU64::new(0);
+static HEDGES: AtomicU64 = AtomicU64::new(0);
 static BYTES_READ: AtomicU64 = AtomicU64::new(0);
 static BYTES_WRITTEN: AtomicU64 = AtomicU64::new(0);
 
@@ -45,9 +48,14 @@ pub fn requests() -> Requests {
         lists: LISTS.load(Relaxed),
         deletes: DELETES.load(Relaxed),
         failures: FAILURES.load(Relaxed),
+        hedges: HEDGES.load(Relaxed),
         bytes_read: BYTES_READ.load(Relaxed),
         bytes_written: BYTES_WRITTEN.load(Relaxed),
     }
+}
+
+pub fn count_hedge() {
+    HEDGES.fetch_add(1, Relaxed);
 }
 
 fn count_put(bytes: usize) {

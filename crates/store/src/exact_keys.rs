@@ -6,16 +6,20 @@
 //! and [`ExactKeys`] takes that out again.
 
 use std::fmt;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::{InvalidPart, Path, PathPart};
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMultipartOptions,
     PutOptions, PutPayload, PutResult, Result,
 };
+
+/// S3 takes a thousand keys in one request, but a busy service may then not answer in time, and nothing is known to be gone.
+const DELETIONS_IN_BATCH: usize = 100;
+const BATCHES_AT_ONCE: usize = 4;
 
 /// Stands for an empty segment. It is random, so that no real key has it.
 static PLACEHOLDER: LazyLock<String> = LazyLock::new(|| format!("{:032x}", rand::random::<u128>()));
@@ -51,9 +55,15 @@ fn restore_object(object: ObjectMeta) -> ObjectMeta {
     ObjectMeta { location: restore(object.location), ..object }
 }
 
-/// A bucket whose listings give each key as it is stored.
+/// A bucket whose listings give each key as it is stored, and which deletes in small batches.
 #[derive(Debug)]
-pub struct ExactKeys<T>(pub T);
+pub struct ExactKeys<T>(Arc<T>);
+
+impl<T> ExactKeys<T> {
+    pub fn new(bucket: T) -> Self {
+        Self(Arc::new(bucket))
+    }
+}
 
 impl<T: fmt::Display> fmt::Display for ExactKeys<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -79,7 +89,7 @@ impl<T: ObjectStore> ObjectStore for ExactKeys<T> {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        crate::answers::get(&self.0, path, options).await
+        crate::answers::get(&*self.0, path, options).await
     }
 
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
@@ -91,7 +101,9 @@ impl<T: ObjectStore> ObjectStore for ExactKeys<T> {
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
-        self.0.delete_stream(paths)
+        let bucket = self.0.clone();
+        let delete = move |batch| bucket.delete_stream(stream::iter(batch).boxed()).collect::<Vec<_>>();
+        paths.chunks(DELETIONS_IN_BATCH).map(delete).buffered(BATCHES_AT_ONCE).flat_map(stream::iter).boxed()
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {

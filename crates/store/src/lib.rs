@@ -11,6 +11,7 @@ pub mod disk;
 mod exact_keys;
 pub mod gate;
 mod gcs;
+mod hedge;
 mod held;
 mod mounted;
 mod s3;
@@ -33,6 +34,7 @@ pub use answers::AnsweredAt;
 use counted::Counted;
 pub use counted::{Requests, requests};
 use exact_keys::ExactKeys;
+pub use hedge::Hedging;
 pub use held::Held;
 use mounted::Mounted;
 pub use sequence::SequenceNumbers;
@@ -89,10 +91,10 @@ pub fn open_volume<'a>(
 ) -> Result<Arc<dyn ObjectStore>, OpenError> {
     let vended = vended.into();
     Ok(match volume {
-        Volume::S3(bucket) => Arc::new(Counted(ExactKeys(s3::connect(bucket, transport, vended)?))),
-        Volume::Gcs(bucket) => Arc::new(Counted(ExactKeys(gcs::connect(bucket, transport, vended)?))),
+        Volume::S3(bucket) => Arc::new(Counted(ExactKeys::new(s3::connect(bucket, transport, vended)?))),
+        Volume::Gcs(bucket) => Arc::new(Counted(ExactKeys::new(gcs::connect(bucket, transport, vended)?))),
         Volume::Azure { account, container } => {
-            Arc::new(Counted(ExactKeys(azure::connect(account, container, transport, vended)?)))
+            Arc::new(Counted(ExactKeys::new(azure::connect(account, container, transport, vended)?)))
         }
         Volume::Disk => Arc::new(Counted(LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true))),
     })

@@ -8,6 +8,8 @@ use holdfast_protocol::keys::SEQUENCES;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, Result};
 
+use crate::Hedging;
+
 /// Several numbers stay, so that a listing which overlaps a write and a deletion still finds a recent one.
 const KEPT: usize = 4;
 
@@ -38,7 +40,7 @@ impl SequenceNumbers {
     /// Records that the ledger of the cluster with this id has reached `number`.
     pub async fn put(store: &dyn ObjectStore, cluster: &str, number: u64) -> Result<()> {
         let key = format!("{SEQUENCES}/{number}.{cluster}.{:08x}", rand::random::<u32>());
-        store.put(&key.into(), PutPayload::new()).await.map(drop)
+        Hedging::Writes.scope(store.put(&key.into(), PutPayload::new())).await.map(drop)
     }
 
     /// The highest number under any cluster id, or 0.

@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use futures::TryStreamExt;
+use http::StatusCode;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
 use object_store::{BackoffConfig, ClientOptions, RetryConfig};
 
 use crate::answers::Question;
+use crate::hedge::{Certainty, Hedge, Hedging};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An object may be large, so a request is limited by how long the service says nothing, not by its duration.
@@ -71,7 +73,8 @@ fn client(options: ClientOptions) -> object_store::Result<HttpClient> {
     let options = options.with_connect_timeout(CONNECT_TIMEOUT).with_timeout_disabled();
     let reads = ReqwestConnector::default().connect(&options.clone().with_read_timeout(LONGEST_SILENCE))?;
     let writes = ReqwestConnector::default().connect(&options.with_read_timeout_disabled())?;
-    Ok(HttpClient::new(Clients { reads, writes, upload_bytes_per_s: SLOW_UPLOAD_BYTES_PER_SECOND.into() }))
+    let (upload_bytes_per_s, hedges) = (SLOW_UPLOAD_BYTES_PER_SECOND.into(), Hedges::default());
+    Ok(HttpClient::new(Clients { reads, writes, upload_bytes_per_s, hedges }))
 }
 
 #[derive(Debug)]
@@ -80,23 +83,60 @@ struct Clients {
     writes: HttpClient,
     /// A write that is slower is given up.
     upload_bytes_per_s: AtomicU64,
+    hedges: Hedges,
+}
+
+/// Each kind of request has a usual time of its own.
+#[derive(Debug, Default)]
+struct Hedges {
+    reads: Hedge,
+    listings: Hedge,
+    writes: Hedge,
 }
 
 #[async_trait]
 impl HttpService for Clients {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        match Question::of(&request) {
-            Some(question) => question.check(self.send(request).await?).await,
-            None => self.send(request).await,
+        let question = Question::of(&request);
+        let hedge = match (Hedging::current(), question) {
+            (Hedging::Off, _) => None,
+            (_, Some(Question::Read | Question::Head)) => Some(&self.hedges.reads),
+            (_, Some(Question::Listing)) => Some(&self.hedges.listings),
+            (Hedging::Writes, _) if !request.method().is_safe() => Some(&self.hedges.writes),
+            _ => None,
+        };
+        match hedge {
+            Some(hedge) => hedge.run(request.body().content_length(), || self.ask(question, request.clone())).await,
+            None => self.ask(question, request).await.1,
         }
     }
 }
 
 impl Clients {
-    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if request.method().is_safe() {
-            return self.reads.execute(request).await;
-        }
+    /// Sends one copy of a request, and checks its answer.
+    async fn ask(
+        &self,
+        question: Option<Question>,
+        request: HttpRequest,
+    ) -> (Certainty, Result<HttpResponse, HttpError>) {
+        let answer = async {
+            let (certainty, answer) =
+                if request.method().is_safe() { self.read(request).await? } else { self.write(request).await? };
+            match question {
+                Some(question) => Ok((certainty, question.check(answer).await?)),
+                None => Ok((certainty, answer)),
+            }
+        };
+        answer.await.map_or_else(|error| (Certainty::InDoubt, Err(error)), |(certainty, it)| (certainty, Ok(it)))
+    }
+
+    async fn read(&self, request: HttpRequest) -> Result<(Certainty, HttpResponse), HttpError> {
+        let answer = self.reads.execute(request).await?;
+        let will_pass = answer.status().is_server_error() || answer.status() == StatusCode::TOO_MANY_REQUESTS;
+        Ok((if will_pass { Certainty::InDoubt } else { Certainty::Final }, answer))
+    }
+
+    async fn write(&self, request: HttpRequest) -> Result<(Certainty, HttpResponse), HttpError> {
         let (bytes, started) = (request.body().content_length() as u64, Instant::now());
         let sending = Duration::from_millis(bytes * 1000 / self.upload_bytes_per_s.load(Relaxed));
         let answer = tokio::time::timeout(LONGEST_SILENCE + sending, self.writes.execute(request)).await;
@@ -110,7 +150,7 @@ impl Clients {
 }
 
 /// Reads the answer to a write, whose client has no time-out of its own.
-async fn with_whole_body(answer: HttpResponse) -> Result<HttpResponse, HttpError> {
+async fn with_whole_body(answer: HttpResponse) -> Result<(Certainty, HttpResponse), HttpError> {
     let (head, body) = answer.into_parts();
     let (mut chunks, mut whole) = (body.bytes_stream(), Vec::new());
     while let Some(chunk) =
@@ -118,7 +158,20 @@ async fn with_whole_body(answer: HttpResponse) -> Result<HttpResponse, HttpError
     {
         whole.extend_from_slice(&chunk);
     }
-    Ok(HttpResponse::from_parts(head, whole.into()))
+    Ok((certainty_of_write(head.status, &whole), HttpResponse::from_parts(head, whole.into())))
+}
+
+/// A create that finds its object there is final, whether that is its own twin's or another writer's. But S3's 409 says
+/// only that another request was under way, and a refusal without the service's error code may be a gateway's.
+fn certainty_of_write(status: StatusCode, body: &[u8]) -> Certainty {
+    let says = |text| String::from_utf8_lossy(body).contains(text);
+    match status {
+        StatusCode::PRECONDITION_FAILED => Certainty::Final,
+        StatusCode::CONFLICT if says("<Code>BlobAlreadyExists") => Certainty::Final,
+        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN if says("<Code>") => Certainty::Refused,
+        status if status.is_success() => Certainty::Final,
+        _ => Certainty::InDoubt,
+    }
 }
 
 fn timed_out(elapsed: tokio::time::error::Elapsed) -> HttpError {

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_store::{Address, AnsweredAt, Properties, Transport, Volume, disk};
+use holdfast_store::{Address, AnsweredAt, Hedging, Properties, Transport, Volume, disk};
 use itertools::Itertools;
 use object_store::{
     GetOptions, GetRange, GetResult, GetResultPayload, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt,
@@ -22,7 +22,6 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::error::{Result, from_listing, from_store, internal, overwritten, unsupported};
-use crate::hedge::Hedge;
 use crate::overwrites::ClockReading;
 use crate::pace::{PERIOD, Pace};
 use crate::renewing::Renewing;
@@ -54,8 +53,6 @@ pub struct Storage {
     volumes: Arc<Mutex<HashMap<Volume, Arc<dyn ObjectStore>>>>,
     leases: Option<Leases>,
     retry_for: Duration,
-    reads: Arc<Hedge>,
-    listings: Arc<Hedge>,
     pace: Arc<Pace>,
     shared_listings: SharedLooks<Address, Arc<ListResult>>,
     throttles: Option<Arc<Mutex<HashMap<Volume, Throttle>>>>,
@@ -63,8 +60,8 @@ pub struct Storage {
 
 impl Storage {
     pub fn new(retry_for: Duration) -> Self {
-        let (volumes, reads, listings, pace, shared_listings) = Default::default();
-        Self { volumes, leases: None, retry_for, reads, listings, pace, shared_listings, throttles: None }
+        let (volumes, pace, shared_listings) = Default::default();
+        Self { volumes, leases: None, retry_for, pace, shared_listings, throttles: None }
     }
 
     /// The same, with a bound on the requests under way to each bucket. It is for a caller that has no bound of its own.
@@ -165,7 +162,7 @@ impl Storage {
         let store = self.store(folder).await?;
         let listing = match folder.volume {
             Volume::Disk => disk::children(folder.path.clone()).await,
-            _ => self.listings.run(|| store.list_with_delimiter(Some(&folder.path))).await,
+            _ => Hedging::EagerReads.scope(store.list_with_delimiter(Some(&folder.path))).await,
         };
         listing.map_err(|error| from_listing(folder, error))
     }
@@ -354,7 +351,11 @@ impl Storage {
     ) -> object_store::Result<GetResult> {
         match file.volume {
             Volume::Disk => disk::get(file.path.clone(), options.clone()).await,
-            _ => self.reads.run_unless(is_busy, || store.get_opts(&file.path, options.clone())).await,
+            _ => {
+                // On a busy link, an early second copy would only take from other reads what it gained.
+                let hedging = || if is_busy() { Hedging::Reads } else { Hedging::EagerReads };
+                Hedging::scope_with(hedging, store.get_opts(&file.path, options.clone())).await
+            }
         }
     }
 }

@@ -155,6 +155,7 @@ impl Collector for Readings {
         put("store_resumed_reads", "Reads of tables whose body stalled, and whose rest was asked for again", &resumed)?;
         put("store_gets", "Reads from the store, tables included", &ConstCounter::new(store.gets))?;
         put("store_puts", "Writes to the store", &ConstCounter::new(store.puts))?;
+        put("store_hedges", "Extra copies of requests to the store that were late", &ConstCounter::new(store.hedges))?;
         put("store_failures", "Requests to the store that failed", &ConstCounter::new(store.failures))?;
         put("store_read_bytes", "Bytes read from the store, tables included", &ConstCounter::new(store.bytes_read))?;
         put("store_written_bytes", "Bytes written to the store", &ConstCounter::new(store.bytes_written))

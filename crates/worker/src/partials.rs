@@ -113,7 +113,15 @@ impl KeptPartials {
                 sleep(ASK_EVERY + ASK_LATER_PER_WORKER * self.client.homes().0.len() as u32).await;
             }
         };
-        tokio::join!(sending, repairing);
+        let forgetting = async {
+            loop {
+                sleep(Duration::from_mins(1)).await;
+                let this = self.clone();
+                // It goes through all entries, which would hold up heartbeats.
+                let _ = tokio::task::spawn_blocking(move || this.cache.forget_idle()).await;
+            }
+        };
+        tokio::join!(sending, repairing, forgetting);
     }
 
     /// Copies away whatever would be lost with this worker.

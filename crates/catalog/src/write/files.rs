@@ -7,10 +7,10 @@ use std::time::Instant;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::TryStreamExt;
-use holdfast_store::{Address, Volume};
+use holdfast_store::{Address, Hedging, Volume};
 use holdfast_tables::error::{Result, from_listing, from_store};
 use holdfast_tables::storage::{Storage, parse_address};
-use object_store::{ObjectMeta, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStoreExt, PutMode};
 
 use super::gate::Garbage;
 use super::manifests;
@@ -35,6 +35,23 @@ impl Files<'_> {
         let address = self.address(file)?;
         let store = self.storage.store(&address).await?;
         store.put(&address.path, bytes.into()).await.map(drop).map_err(|error| from_store(file, error))
+    }
+
+    /// Hedged, for a file with a random name. A late copy may move its time, or bring it back as an orphan.
+    pub async fn put_new(self, file: &str, bytes: Bytes) -> Result<()> {
+        Hedging::Writes.scope(self.put(file, bytes)).await
+    }
+
+    /// The same for a file whose time must never move. Its store must honour `If-None-Match`, which stops the late copy.
+    pub async fn create_new(self, file: &str, bytes: Bytes) -> Result<()> {
+        let address = self.address(file)?;
+        let store = self.storage.store(&address).await?;
+        let mode = if address.volume == Volume::Disk { PutMode::Overwrite } else { PutMode::Create };
+        match Hedging::Writes.scope(store.put_opts(&address.path, bytes.into(), mode.into())).await {
+            // Only another copy of this request can have made it.
+            Ok(_) | Err(object_store::Error::AlreadyExists { .. } | object_store::Error::Precondition { .. }) => Ok(()),
+            Err(error) => Err(from_store(file, error)),
+        }
     }
 
     /// The manifest lists in a table's folder of metadata.

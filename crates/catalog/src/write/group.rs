@@ -121,7 +121,7 @@ pub(crate) async fn append_all(
         Commit { intent, query, files: Ok(files.clone()), note: Bytes::new(), lasted: Duration::ZERO, ..*leader }
     }));
     let members = commits.iter().zip(appends).map(|(commit, it)| TableCommitter::new(storage, commit, it.write()));
-    let mut members = members.collect_vec();
+    let mut members = members.map(TableCommitter::in_warehouse).collect_vec();
     let updates = add_snapshots(&mut members, appends, table).await;
     if updates.is_err() {
         join_all(members.iter_mut().map(TableCommitter::withdraw)).await;

@@ -236,6 +236,10 @@ impl Intent {
         matches!(self.operation, Operation::Write(_))
     }
 
+    pub fn writes_existing_table(&self) -> bool {
+        matches!(&self.operation, Operation::Write(write) if !matches!(write.base, Base::New(_)))
+    }
+
     pub fn drops(&self) -> bool {
         matches!(self.operation, Operation::Drop(_) | Operation::DropSchemaCascade(_))
     }

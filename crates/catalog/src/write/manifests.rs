@@ -74,7 +74,7 @@ pub async fn write_as(
         async move {
             let encode = move || format.manifest(path, &Vec::from_iter(chosen.into_iter().map(|it| &files[it])));
             let (manifest, bytes) = off_thread(encode).await?;
-            storage.put(&manifest.manifest_path, bytes).await.map(|()| manifest)
+            storage.put_new(&manifest.manifest_path, bytes).await.map(|()| manifest)
         }
     });
     stream::iter(writes.collect_vec()).buffered(MANIFESTS_AT_ONCE).try_collect().await

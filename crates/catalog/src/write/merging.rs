@@ -133,7 +133,7 @@ impl<'a> Merger<'a> {
                     originals.iter().flat_map(|it| &it.manifest.entries),
                 )?),
             );
-            storage.put(&manifest_path, bytes).await?;
+            storage.put_new(&manifest_path, bytes).await?;
             let keys = originals.iter().map(|it| key(it.listed, how.version)).collect();
             self.merged.push((ManifestFile { manifest_path, partitions, ..merged }, keys));
         }

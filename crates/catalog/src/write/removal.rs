@@ -154,6 +154,6 @@ async fn rewrite(
     let work = move || decoding(&listed.manifest_path, || how.without(&file, &listed, &manifest, &removed));
     let ((rewritten, bytes), _charge) = off_thread_for_a_while(work).await?;
     let manifest_path = manifests::path(&table.iceberg, "manifest");
-    storage.put(&manifest_path, bytes).await?;
+    storage.put_new(&manifest_path, bytes).await?;
     Ok((old, Some((ManifestFile { manifest_path, partitions, ..rewritten }, summary))))
 }

@@ -86,6 +86,8 @@ pub(crate) struct TableCommitter<'a> {
     lists: Vec<String>,
     /// The lease that the first of them has taken on the data files.
     lease: Option<Lease>,
+    /// Leases go by the times of manifest lists, so a list is hedged only in a store that is known to refuse a second copy.
+    is_in_warehouse: bool,
 }
 
 impl<'a> TableCommitter<'a> {
@@ -93,10 +95,15 @@ impl<'a> TableCommitter<'a> {
         Self::of_snapshot(storage, commit, write, commit.intent.snapshot_id())
     }
 
+    pub fn in_warehouse(self) -> Self {
+        Self { is_in_warehouse: true, ..self }
+    }
+
     fn of_snapshot(storage: &'a Storage, commit: &'a Commit<'a>, write: &'a TableWrite, snapshot_id: i64) -> Self {
         Self {
             snapshot_id,
             eraser: None,
+            is_in_warehouse: false,
             rows: RowCommitter::new(storage, commit.intent, write),
             compactor: None,
             remover: Remover::new(write.files(storage), snapshot_id),
@@ -245,7 +252,10 @@ impl<'a> TableCommitter<'a> {
         let list = off_thread(move || manifest_list::encode(version, &header, &listed)).await?;
         let (began, lease) = (Instant::now(), Lease::begin());
         self.lists.push(snapshot.manifest_list.clone());
-        storage.put(&snapshot.manifest_list, list).await?;
+        match self.is_in_warehouse {
+            true => storage.create_new(&snapshot.manifest_list, list).await?,
+            false => storage.put(&snapshot.manifest_list, list).await?,
+        }
         let (time_ms, checked) =
             tokio::join!(storage.time_ms(&snapshot.manifest_list, began), self.check_files(files, lease));
         // Time travel needs a table's times to rise, whatever the clocks of its other writers say.

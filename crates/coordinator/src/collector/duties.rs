@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_protocol::QueryError;
+use holdfast_store::Hedging;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -103,7 +104,7 @@ impl Collector {
         began_at_us: i64,
         unswept: Duration,
     ) -> Result<(), QueryError> {
-        self.sweep(duty, unswept).await?;
+        Hedging::Off.scope(self.sweep(duty, unswept)).await?;
         Ok(self.node.ledger.note_sweep(name, began_at_us).await?)
     }
 

@@ -23,7 +23,7 @@ use holdfast_net::LoginId;
 use holdfast_protocol::keys::{
     self, CLOCK, FOOTERS, LOGINS, OUTPUTS, PAGES, STATEMENTS, names_a_statement, names_a_table, names_an_attempt,
 };
-use holdfast_protocol::{Attempt, QueryError, QueryId, QueryLog, QueryState};
+use holdfast_protocol::{Attempt, AttemptId, QueryError, QueryId, QueryLog, QueryState};
 use holdfast_store::UnfinishedUploads;
 use moka::sync::Cache;
 use object_store::path::Path;
@@ -46,6 +46,9 @@ const FOOTERS_LIFETIME: Duration = Duration::from_secs(30 * 86_400);
 const LONGEST_WAIT_FOR_STORE_TIME: Duration = Duration::from_secs(2);
 const QUERIES_AT_ONCE: usize = 32;
 const MOST_KNOWN_NEEDED: u64 = 100_000;
+/// For the directories of bundles: how many outputs they may name in all, and how long an unused one is kept.
+const MOST_KNOWN_BUNDLED: u64 = 1_000_000;
+const FORGET_BUNDLE_AFTER: Duration = Duration::from_mins(10);
 /// How many of the `Emptied` folders a quick sweep looks into again.
 const REVISITS: usize = 32;
 
@@ -62,6 +65,9 @@ pub struct Collector {
     emptied: Mutex<Emptied>,
     /// For the folders of live queries, the latest release that has been swept.
     released: Mutex<HashMap<Path, Attempt>>,
+    /// The outputs in each bundle of a live query, so that neither a later release nor a failed sweep reads it again.
+    /// The key has the time of writing, since a query's id can be used again.
+    bundled: Cache<(Path, SystemTime), Arc<[AttemptId]>>,
     /// The time by the store's own clock, when that was last asked.
     store_time: Mutex<SystemTime>,
     store_time_asked: tokio::sync::Mutex<Option<Instant>>,
@@ -95,7 +101,23 @@ impl Collector {
         let (store, leftovers) = (node.store.clone(), Leftovers::new(node.store.clone()));
         let (pages, records, emptied, released, store_time_asked) = Default::default();
         let (known_needed, store_time) = (Cache::new(MOST_KNOWN_NEEDED), SystemTime::UNIX_EPOCH.into());
-        Self { node, store, leftovers, known_needed, pages, records, emptied, released, store_time, store_time_asked }
+        // A key takes about as much memory as sixteen outputs.
+        let weigh = |_: &_, outputs: &Arc<[AttemptId]>| 16 + outputs.len() as u32;
+        let bundled =
+            Cache::builder().max_capacity(MOST_KNOWN_BUNDLED).weigher(weigh).time_to_idle(FORGET_BUNDLE_AFTER).build();
+        Self {
+            node,
+            store,
+            leftovers,
+            known_needed,
+            pages,
+            records,
+            emptied,
+            released,
+            bundled,
+            store_time,
+            store_time_asked,
+        }
     }
 
     /// `unswept` is the time since any coordinator last did this duty.
@@ -214,7 +236,7 @@ impl Collector {
             let objects = self
                 .store
                 .list(Some(folder))
-                .map_ok(async |object| Ok(self.is_released(&object.location, log).await.then_some(object)));
+                .map_ok(async |object| Ok(self.is_released(&object, log).await.then_some(object)));
             let objects: Vec<_> = objects.try_buffer_unordered(QUERIES_AT_ONCE).try_collect().await?;
             self.delete(objects.into_iter().flatten().collect()).await?;
             self.released.lock().extend(latest.map(|latest| (folder.clone(), latest)));
@@ -223,11 +245,21 @@ impl Collector {
     }
 
     /// A bundle is released once all of its outputs are. One that cannot be read is left for later.
-    async fn is_released(&self, key: &Path, log: &QueryLog) -> bool {
+    async fn is_released(&self, object: &ObjectMeta, log: &QueryLog) -> bool {
+        let key = &object.location;
         let Some(name) = key.filename().filter(|_| is_ours(key)) else { return false };
         let Some(bundle) = keys::bundle_named(name) else { return name.parse().is_ok_and(|it| log.has_released(it)) };
-        let saves = holdfast_shuffle::read_directory(&*self.store, &log.id, bundle).await.unwrap_or_default();
-        !saves.is_empty() && saves.iter().all(|save| log.has_released(save.id))
+        let version = (key.clone(), object.last_modified.into());
+        let outputs = match self.bundled.get(&version) {
+            Some(outputs) => outputs,
+            None => match holdfast_shuffle::read_directory(&*self.store, &log.id, bundle).await {
+                Ok(saves) if !saves.is_empty() => {
+                    self.bundled.get_with(version, || saves.iter().map(|save| save.id).collect())
+                }
+                _ => return false,
+            },
+        };
+        outputs.iter().all(|output| log.has_released(*output))
     }
 
     /// The oldest go first. They are the ones that have expired, so a sweep that is cut short has made headway.

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use bytes::Bytes;
 use holdfast_tables::file::PinnedFile;
+use holdfast_tables::small_files;
 use moka::sync::Cache;
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -49,13 +50,14 @@ impl DiskCache {
     /// `folder` must exist and be empty. The cache never takes the disk below half of the space that is free now.
     pub fn new(folder: PathBuf, capacity_bytes: u64) -> Self {
         let weigh = |_: &Key, entry: &Arc<Entry>| entry.bytes().max(LEAST_WEIGHT).try_into().unwrap_or(u32::MAX);
+        let expiry = small_files::Expiry(|_, entry: &Arc<Entry>| entry.file.size);
         let free_bytes = free_bytes(&folder);
         let capacity_bytes = capacity_bytes.min(free_bytes / 4);
         Self {
             folder,
             capacity_bytes,
             keep_free_bytes: free_bytes / 2,
-            entries: Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build(),
+            entries: Cache::builder().max_capacity(capacity_bytes).weigher(weigh).expire_after(expiry).build(),
             missed: Cache::new(REMEMBERED_MISSES),
             writing: Arc::new(Semaphore::new(WRITING_BYTES)),
             files_made: AtomicU64::new(0),

@@ -9,6 +9,7 @@ use holdfast_protocol::Optimization;
 use holdfast_sharing::Ticket;
 use holdfast_tables::error::Result;
 use holdfast_tables::footer::{Footer, RowGroup};
+use holdfast_tables::small_files;
 use moka::sync::Cache;
 
 use crate::cache::disk::DiskCache;
@@ -45,11 +46,17 @@ impl Contents {
     }
 }
 
+#[derive(Clone)]
+struct Entry {
+    contents: Contents,
+    file_bytes: u64,
+}
+
 /// Holds a file's values and nothing that a query made of them. A column gets in only if it is asked for more often
 /// than the one that it would push out, so one huge scan does not empty the cache.
 #[derive(Clone)]
 pub struct ColumnCache {
-    entries: Cache<Key, Contents>,
+    entries: Cache<Key, Entry>,
     largest_bytes: usize,
     disk: Option<Arc<DiskCache>>,
     fetcher: Arc<Fetcher>,
@@ -72,8 +79,9 @@ impl std::fmt::Debug for ColumnCache {
 
 impl ColumnCache {
     pub fn new(capacity_bytes: u64, disk: Option<DiskCache>, fetcher: Arc<Fetcher>) -> Self {
-        let weigh = |_: &Key, contents: &Contents| contents.memory_bytes().try_into().unwrap_or(u32::MAX);
-        let entries = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
+        let weigh = |_: &Key, entry: &Entry| entry.contents.memory_bytes().try_into().unwrap_or(u32::MAX);
+        let expiry = small_files::Expiry(|_, entry: &Entry| entry.file_bytes);
+        let entries = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).expire_after(expiry).build();
         let largest_bytes = (capacity_bytes / LARGEST_SHARE) as usize;
         let (flights, stash, cache_peers, ticket) = Default::default();
         Self {
@@ -129,7 +137,7 @@ impl ColumnCache {
     pub fn get(&self, footer: &Footer, row_group: &RowGroup, field: usize) -> Option<Contents> {
         let key = (footer.fingerprint, row_group.index, field);
         self.disk.iter().for_each(|disk| disk.note_use(&key));
-        self.entries.get(&key).or_else(|| self.stash.get(&key).map(Contents::Encoded))
+        self.entries.get(&key).map(|entry| entry.contents).or_else(|| self.stash.get(&key).map(Contents::Encoded))
     }
 
     pub fn requester(&self) -> Requester {
@@ -189,9 +197,9 @@ impl ColumnCache {
         self.entries.run_pending_tasks();
     }
 
-    fn insert(&self, key: Key, contents: Contents) {
+    fn insert(&self, key: Key, contents: Contents, file_bytes: u64) {
         if contents.memory_bytes() <= self.largest_bytes {
-            self.entries.insert(key, contents);
+            self.entries.insert(key, Entry { contents, file_bytes });
             // Left to itself the cache evicts in batches, and would overshoot by dozens of columns.
             self.entries.run_pending_tasks();
         }
@@ -291,8 +299,8 @@ impl Column {
         let whole = self.decoded.filter(|blocks| blocks.len() * self.block_rows >= self.row_group.rows as usize);
         match (whole, self.contents) {
             (_, Contents::Decoded(_)) => {}
-            (Some(blocks), _) => self.cache.insert(key, Contents::Decoded(blocks.into())),
-            (None, encoded) => self.cache.insert(key, encoded),
+            (Some(blocks), _) => self.cache.insert(key, Contents::Decoded(blocks.into()), self.footer.size),
+            (None, encoded) => self.cache.insert(key, encoded, self.footer.size),
         }
     }
 }

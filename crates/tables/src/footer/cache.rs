@@ -15,10 +15,8 @@ use crate::error::Result;
 use crate::file::PinnedFile;
 use crate::footer_reader::FooterReader;
 use crate::memory::ReadMemory;
+use crate::small_files;
 use crate::storage::Storage;
-
-/// A file of at most this size arrives sooner than the answer to a second request would.
-const LARGEST_WHOLE_FILE_BYTES: u64 = 256 << 10;
 
 /// Keeps the contents of a small file, if they came with its footer. Until it is dropped, [`Footer::read_kept`] gives them.
 #[derive(Default)]
@@ -46,7 +44,8 @@ fn may_be_outdated(footer: &Footer) -> bool {
 impl Footers {
     pub fn new(storage: Storage, capacity_bytes: u64) -> Self {
         let weigh = |_: &PinnedFile, footer: &Arc<Footer>| footer.memory_bytes().try_into().unwrap_or(u32::MAX);
-        let cache = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).time_to_idle(FORGET_AFTER).build();
+        let cache = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).time_to_idle(FORGET_AFTER);
+        let cache = cache.expire_after(small_files::Expiry(|_, footer: &Arc<Footer>| footer.size)).build();
         Self { reader: FooterReader::new(storage.clone()), storage, memory: ReadMemory::default(), cache }
     }
 
@@ -78,7 +77,7 @@ impl Footers {
 
     /// Like `get`, for a file whose rows are about to be read. If it is small and in a bucket, one request brings all of it.
     pub async fn open(&self, file: &PinnedFile) -> Result<(Arc<Footer>, WholeFile)> {
-        if file.size > LARGEST_WHOLE_FILE_BYTES
+        if file.size > small_files::LARGEST_BYTES
             || self.cache.contains_key(file)
             || file.address()?.volume == Volume::Disk
         {

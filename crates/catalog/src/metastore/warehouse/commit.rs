@@ -258,7 +258,7 @@ impl<'a> Committer<'a> {
         let uuid = [0..8, 8..12, 12..16, 16..20, 20..32].map(|digits| &random[digits]).join("-");
         let metadata =
             format!("{}/metadata/{:05}-{uuid}.metadata.json", identity.location, version.map_or(0, |it| it + 1));
-        self.files().put(&metadata, json.into()).await?;
+        self.files().put_new(&metadata, json.into()).await?;
         let (pointer, followers) = (Pointer { identity, metadata }, self.followers.tokens());
         self.drafts.push(Draft { pointer: pointer.clone(), base: current.cloned(), followers, files });
         Ok(pointer)
@@ -295,7 +295,10 @@ impl<'a> Committer<'a> {
             // The error may be one append's alone, so each finds out for itself.
             self.followers.disband();
         }
-        self.table.get_or_insert_with(|| TableCommitter::new(storage, self.commit, write)).next(base).await
+        self.table
+            .get_or_insert_with(|| TableCommitter::new(storage, self.commit, write).in_warehouse())
+            .next(base)
+            .await
     }
 
     fn next_view(&self, view: &ViewMetadata) -> Result<(Identity, Vec<u8>)> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_store::{Address, Volume};
+use holdfast_store::{Address, Hedging, Volume};
 use holdfast_tables::error::{Result, decoding, from_listing, from_store, internal, unsupported};
 use holdfast_tables::storage::{Storage, parse_address};
 use object_store::{ObjectMeta, ObjectStoreExt, PutMode};
@@ -23,7 +23,7 @@ const NAMES_PER_LOOK: u64 = 1000;
 pub struct Objects {
     pub folder: Address,
     storage: Storage,
-    /// It repeats no request, so the answer that it gets is to the only one that was sent.
+    /// It repeats no request that has failed, so a refusal means that no copy was taken.
     for_offers: Storage,
     /// How many of the next looks do without a listing.
     unlisted_looks: AtomicU64,
@@ -112,7 +112,7 @@ impl Objects {
         Ok(Some(Record { e_tag, ..decoding(&address, || serde_json::from_slice(&bytes))? }))
     }
 
-    /// Sends one request that creates the record, unless its position is taken.
+    /// Tries once to create the record, unless its position is taken.
     pub async fn offer(&self, position: u64, record: &Record) -> Result<(), Unsettled> {
         create(&self.for_offers, &self.record(position), serde_json::to_vec(record).map_err(internal)?).await.map(drop)
     }
@@ -136,7 +136,8 @@ impl Objects {
         let store = self.storage.store(&self.folder).await?;
         let paths = Vec::from_iter(heads.into_iter().map(|head| Ok(self.head(head).path)));
         let mut outcomes = store.delete_stream(stream::iter(paths).boxed());
-        while let Some(outcome) = outcomes.next().await {
+        // A head that is outdated stays so, however late a copy of its deletion comes.
+        while let Some(outcome) = Hedging::Writes.scope(outcomes.next()).await {
             match outcome {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
                 Err(error) => return Err(unavailable(from_store(&self.folder, error))),
@@ -173,9 +174,11 @@ impl Objects {
     }
 }
 
-/// False if it is there already.
+/// False if it is there already, perhaps from a hedged copy of this request. A late copy finds a record's position taken,
+/// and can only bring back an outdated head, which the next commit removes.
 async fn create(storage: &Storage, address: &Address, bytes: Vec<u8>) -> Result<bool, Unsettled> {
-    match storage.store(address).await?.put_opts(&address.path, bytes.into(), PutMode::Create.into()).await {
+    let store = storage.store(address).await?;
+    match Hedging::Writes.scope(store.put_opts(&address.path, bytes.into(), PutMode::Create.into())).await {
         Ok(_) => Ok(true),
         Err(object_store::Error::AlreadyExists { .. } | object_store::Error::Precondition { .. }) => Ok(false),
         Err(error) => {

@@ -4,7 +4,7 @@
 //! statement was made. A later run of the same request replaces it.
 
 use holdfast_protocol::ErrorCode;
-use holdfast_store::Address;
+use holdfast_store::{Address, Hedging};
 use holdfast_tables::error::{Result, decoding, from_store, internal};
 use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,8 @@ impl Warehouse {
         };
         let (address, json) = (self.entry_of(digest), serde_json::to_vec(&entry).map_err(internal)?);
         let hold = self.log.hold().await?;
-        let put = self.storage.store(&address).await?.put(&address.path, json.into()).await;
+        // Every try of the statement writes the same entry, and a late copy is like that of a deposed owner.
+        let put = Hedging::Writes.scope(self.storage.store(&address).await?.put(&address.path, json.into())).await;
         put.map_err(|error| unavailable(from_store(&address, error)))?;
         hold.check().await
     }
