@@ -123,7 +123,7 @@ def test_a_sweep_that_cannot_delete_reads_no_bundle_again(new_cluster, tpch_on_s
         return sum(it.method == "POST" and b".bundle" in it.body for it in list(gateway.seen))
 
     def reads() -> int:
-        is_read = re.compile(r"GET \S*/(%s)\b" % "|".join(bundles)).match
+        is_read = re.compile(rf"GET \S*/({'|'.join(bundles)})\b").match
         return sum(bool(is_read(str(it))) for it in list(gateway.seen))
 
     with Gateway(s3.endpoint) as gateway:

@@ -26,7 +26,7 @@ STEPS_OF_A_WRITE = [
 
 
 class Stalls:
-    """Answers a chosen request only once a second copy has come, and never answers that. A retry would not get through."""
+    """Answers a request only once its second copy has come, and never answers that. So a retry is not enough."""
 
     def __init__(self, gateway: Gateway):
         self.gateway, self.kept, self.is_over = gateway, [], threading.Event()
