@@ -9,9 +9,7 @@ from harness.known_issues import scene
 from harness.services.etcd import Etcd
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/operations-full-etcd-keeps-ended-queries.md"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/cluster-full-etcd-keeps-ended-queries.md")
 def test_ended_queries_leave_a_full_etcd(new_cluster, tables, tmp_path, s3, proxy):
     def ended() -> list[str]:
         return [key for key in etcd.list_keys() if "/ended/" in key]
