@@ -43,6 +43,15 @@ enum Next {
     Deferred(i64),
 }
 
+impl Next {
+    /// For a write of which nothing more can appear.
+    fn ending_watch(self, node: &NodeContext, ended_at_us: i64) -> Self {
+        let Self::Collected(Some(again_us)) = self else { return self };
+        let retention = Duration::from_secs(node.settings.retention_seconds);
+        Self::Collected(Some(next_look_at_uneventful(ended_at_us, again_us, retention)))
+    }
+}
+
 pub struct Leftovers {
     store: Arc<dyn ObjectStore>,
     notes: Notes,
@@ -197,9 +206,7 @@ impl Leftovers {
         if is_foreign && !intent.writes_table() {
             return self.remove(note).await;
         }
-        let missing = || format!("this coordinator has no catalog {}", intent.catalog);
-        let catalog = node.catalogs.get(&intent.catalog);
-        let catalog = catalog.ok_or_else(|| QueryError::new(ErrorCode::CatalogUnavailable, missing()))?;
+        let catalog = node.catalogs.get(&intent.catalog).ok_or_else(|| missing_catalog(&intent))?;
         let is_applied = log.state() == QueryState::Complete && !log.withdrawn;
         let is_settled = is_foreign || (log.prepared.is_some() && (is_applied || log.withdrawn));
         // Anybody may end a write that is not prepared, but only its owner gives up the files of one that is.
@@ -238,14 +245,8 @@ impl Leftovers {
             next = Next::Deferred(again_us);
         }
         if delay.is_none() {
-            let is_over = is_applied && !is_foreign && intent.writes_existing_table() && is_uneventful(&log.stats);
-            let retention = Duration::from_secs(node.settings.retention_seconds);
-            return Ok(match next {
-                Next::Collected(_) if is_over && is_tidy => {
-                    Next::Collected(Some(next_look_at_uneventful(ended_at_us, again_us, retention)))
-                }
-                next => next,
-            });
+            let is_over = is_tidy && is_applied && !is_foreign && intent.writes_existing_table();
+            return Ok(if is_over && is_uneventful(&log.stats) { next.ending_watch(node, ended_at_us) } else { next });
         }
         if !is_due {
             let due_us = purge_at_us.min(again_us);
@@ -276,6 +277,10 @@ impl Leftovers {
     async fn remove(&self, note: &ObjectMeta) -> Result<Next, QueryError> {
         self.store.delete(&note.location).await.map(|()| Next::Collected(None)).map_err(unavailable)
     }
+}
+
+fn missing_catalog(intent: &Intent) -> QueryError {
+    QueryError::new(ErrorCode::CatalogUnavailable, format!("this coordinator has no catalog {}", intent.catalog))
 }
 
 /// Whether one owner ran it, and each task once. Then no attempt is left that could write a file.
