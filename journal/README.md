@@ -208,6 +208,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Suspected wrong values, and what became of each](suspected-wrong-values.md)
 - [Tightening the independent check](tighter-check.md)
 - [A soak, and what grew in it](soak.md)
+- [Hedging requests to the store](hedged-requests.md)
 - [Seams for formats](seams-for-formats.md)
 - [CSV, JSON and text](text-tables.md)
 

@@ -123,6 +123,7 @@ impl Metrics {
             ("store_puts", "Writes to the store", store.puts),
             ("store_lists", "Listings of the store and tables", store.lists),
             ("store_deletes", "Deletions from the store", store.deletes),
+            ("store_hedges", "Extra copies of requests to the store that were late", store.hedges),
             ("store_failures", "Requests to the store that failed", store.failures),
         ] {
             registry.register(name, help, ConstCounter::new(count));
