@@ -58,3 +58,22 @@ One run, on four cores that tests were using too. It made 48,000 statements.
 | Keys listed there | 3.6 | 4.5 | 5.9 | 5.0 | 5.9 | 4.6 | 7.6 |
 
 Keys in the warehouse are now level. Requests rise until about minute 40, and end well above their start. Coordinators gain under 1 MiB a minute from minute 20, and workers 2, so **neither is shown to level off** within an hour.
+
+## What still grew, by kind of request
+The soak now prints its requests by method and folder. Two short runs of a release build gave the causes.
+
+- **All the rise in requests was the repeated look at ended writes.** In ten minutes the listings of their folders went from 0.7 to 3.7 for each statement, and the reads of their notes from 0.25 to 1.8.
+  Only an attempt that did not win can write a file late. So the looks at a write that had none now end after three minutes.
+- **Workers leak nothing for a query.** With 20 tiles a second and hardly a write, they stayed at 18 to 20 MiB. With writes, partial results gained about 1 MB a minute. The caches of columns and
+  delete files had no time limit either. What comes from a file of up to 256 KiB, and a partial result of under a million rows, now goes after ten idle minutes.
+  A limit for all entries was not built: an hourly dashboard on a large table would always be cold. The cost that remains is for a table of small files that is read less often than that.
+
+| minute | 3 | 6 | 9 | 12 | 15 | 18 |
+|---|---|---|---|---|---|---|
+| Requests to the warehouse and the store, for each statement, before | 17.4 | 19.3 | 22.0 | | | |
+| After | 14.8 | 18.9 | 17.6 | 17.9 | 18.9 | 17.9 |
+| The larger worker before, MiB | 40 | 51 | 59 | | | |
+| After | 47 | 54 | 58 | 64 | 72 | 72 |
+| The larger coordinator after | 155 | 198 | 211 | 282 | 276 | 288 |
+
+These are single runs on a saturated machine, the second of an unoptimized build. Its store began to fail at minute 20, so **the hour is not shown**, and memory only just levels off.
