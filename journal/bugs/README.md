@@ -89,6 +89,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A table in a namespace of over eight levels lost the files that it had imported](writes-importer-in-a-deep-namespace.md)
 - [An Iceberg table in a folder of tables lost the files that it had imported](writes-importer-in-a-folder-of-tables.md)
 - [Files were deleted that a table had imported whose disk the coordinator could not see](writes-importer-on-an-unmounted-disk.md)
+- [Automatic upkeep removed an idle table's last snapshot seconds after a `DELETE`](writes-job-expires-what-was-just-current.md)
 - [Deleted rows returned if a commit that merged manifests lost a round to an upgrade from version 1](writes-merged-manifest-outlives-an-upgrade.md)
 - [A metadata file is deleted after 100 later commits, though a table was registered from it or a running backup still needs it](writes-metadata-files-go-by-count.md)
 - [Names that collide in a write moved values, or put one in two columns](writes-names-that-collide.md)
@@ -133,6 +134,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [After a restart of every coordinator, cancelling a write gives `COMMIT_UNKNOWN` if its table's folder has been deleted](writes-cancel-after-a-restart.md)
 - **Open:** [A clone of a cluster that was started without `holdfast adopt` can call a write cancelled or failed that the original makes](writes-clone-gives-another-outcome.md)
 - **Open:** [On a REST catalog without idempotency keys, a `RENAME` or `DROP SCHEMA` that races another engine can be `complete` though it did not make its change](writes-complete-for-anothers-change.md)
+- **Open:** [In a Hive Metastore or Glue, a `DROP` hits a table that takes the name while its request is on its way](writes-external-drop-has-no-condition.md)
 - **Open:** [In a cluster without a warehouse, a `DROP` through REST that a restored backup lacks is made again if it is sent again](writes-forgotten-drop-is-made-again.md)
 - **Open:** [On a REST catalog without idempotency keys, a late comment on a view's column brings back an older definition for other engines, if one of them replaces the view twice before it can be stopped](writes-late-comment-for-other-engines.md)
 - **Open:** [On a REST catalog without idempotency keys, a late request of a `CREATE TABLE` brings a dropped schema back until the next sweep](writes-late-create-revives-a-schema.md)
@@ -188,6 +190,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Through REST no query found a view whose namespace or name had a capital](writes-views-and-capitals.md)
 
 ## Wrong answers
+- **Open:** [In a folder of CSV files, a line that is no data is read as a row if it looks like one, and a first row of plain words as the header](tables-csv-notes-that-look-like-rows.md)
 - **Open:** [An Iceberg manifest list that is cut exactly between two blocks can lose rows without an error, if its snapshot lacks right totals](tables-cut-list-without-signs.md)
 - **Open:** [A Parquet file with wrong statistics, or with a damaged value and no checksums, gives a wrong answer and no error](tables-damage-that-looks-sound.md)
 - **Open:** [An Iceberg table that is read by location can show the rows of a commit that failed, unless one of the cluster's catalogs has it](tables-failed-commit-by-location.md)
@@ -295,6 +298,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A DuckLake table's folder gave deleted rows, and rows of NULLs](tables-ducklake-read-as-parquet.md)
 - [An error with the status 200 ended a bucket's listing, and rows went missing](tables-error-with-200-ends-a-listing.md)
 - [Timestamps beyond 2⁶¹ milliseconds all read as one time](tables-far-off-milliseconds.md)
+- [A CSV file without a header lost its first row, and a header could be read as a row](tables-first-row-is-taken-for-a-header.md)
 - [A partition's folder cut the time in its file, and two texts became one timestamp](tables-folder-names-change-times.md)
 - [A table's folder that was swapped by a rename gave a mix of both versions, or a part of one](tables-folder-swapped-while-listed.md)
 - [A Hive table lacked the rows of files whose names end like a note's](tables-hive-files-named-like-notes.md)
@@ -341,6 +345,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Spark's changelog showed no deletes for a `TRUNCATE` in format version 1](writes-truncate-of-version-1.md)
 
 ## Security
+- **Open:** [A node's `--config` below an `--external-location` can be read through other nodes that were not started with it](security-another-nodes-config-is-read.md)
 - **Open:** [A rule does not follow a file to a second table if it lies outside the restricted table's folder, or if a very large table has it without a sign](security-files-shared-outside-a-folder.md)
 - **Open:** [A query's duration and paging can reveal the range of values in rows that a view or a row filter hides](security-pruning-shows-in-metrics.md)
 - **Open:** [A table that no rule allows becomes readable when it is renamed to a name that a rule's `table` allows](security-unlisted-table-is-published-by-a-rename.md)
@@ -380,6 +385,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [The order of a join's rows tells of the values that a sealed rule hides](security-join-order-crosses-a-seal.md)
 - [The reader's own error gave the greatest key among a view's hidden rows](security-key-ranges-leave-the-barrier.md)
 - [A late comment on a view's column undid a replacement, and ran the old text as the new owner](security-late-comment-restores-a-view.md)
+- [A link that was made in a declared table's folder led to any file on the disk](security-link-after-a-declaration.md)
 - [A link into a denied table was not seen if it led on from there](security-link-into-a-table-of-links.md)
 - [Dropping a field lifted a mask that picks fields by position](security-mask-by-position.md)
 - [A user shed a view's mask by reading through a service](security-mask-shed-through-a-service.md)
@@ -465,7 +471,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [The memory that commits share was counted in pages, whatever their size](writes-commits-are-counted-in-pages.md)
 
 ## A query or a node is stuck
-- **Open:** [Under heavy overload a coordinator accepts more queries than it can finish before their clients give up](promises-overload-is-refused-late.md)
+- **Open:** [Ended queries do not leave an etcd that has reached its quota until its alarm is disarmed](cluster-full-etcd-keeps-ended-queries.md)
 - **Open:** [While one user attacks a cluster, another's statements can take over half a minute](security-siege-slows-other-users.md)
 - **Open:** [An outer join or `EXISTS` on either of two keys tries every pair of rows if its condition may fail, and can run to the time limit](sql-outer-join-on-either-key.md)
 - [Failed writes by Trino's protocol locked their user out for an hour](clients-failed-writes-lock-their-user-out.md)
@@ -497,6 +503,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Under steady losses a finished stage was never read, and its query rebuilt for ever](faults-readers-are-never-let-go.md)
 - [Under heavy churn, a query's last readers stood still although the store and the links could have served them](faults-readers-starve-beside-restores.md)
 - [A shuffle of thousands of saved outputs can swamp a small store, and stand still while part of that store is down](faults-readers-swamp-the-store.md)
+- [A query could hang when a saved output was restored on a worker that sends slowly](faults-restore-on-a-slow-sender.md)
 - [The test of the winner rule now and then waited in vain for a zombie's pages](faults-sabotaged-zombie-says-nothing.md)
 - [A query gave up thousands of intact saved outputs, made them again, and never ended](faults-saved-outputs-are-rebuilt-for-ever.md)
 - [A result never ended for a reader that asked seldom, on a worker that was short of memory](faults-seldom-reader.md)
@@ -517,6 +524,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A `--stable` coordinator answers 503 for ever to wrong SQL that takes over 5 s to plan](promises-12-front-door-never-refuses.md)
 - [A write never ended if its owner alone lost the store as it committed](promises-21-cut-off-owner-keeps-commit.md)
 - [A statement that a warehouse denied never ended if its owner was reclaimed meanwhile](promises-denied-write-left-in-doubt.md)
+- [Under heavy overload a coordinator accepts more queries than it can finish before their clients give up](promises-overload-is-refused-late.md)
 - [A paused result that had lost a page ran on until its time limit](promises-paused-result-with-lost-page.md)
 - [Raising `queries_at_once` stopped a waiting query for as long as its group stayed busy](promises-raised-limit-starves-queued.md)
 - [A query that names something unrepeatable could wait for its recovery without end if a saved output was damaged](promises-recovery-never-ends.md)
@@ -569,6 +577,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [A grouping or join by the key that orders many small files runs in very few tasks, which costs time](tables-key-ranges-of-small-files.md)
 - **Open:** [A server catalog that is down or denies a table fails the expiries of other catalogs](writes-down-catalog-stops-upkeep.md)
 - **Open:** [A write's unused files are not deleted if their table was dropped from a REST catalog and left metadata files behind](writes-garbage-beside-stray-metadata.md)
+- **Open:** [An `UPDATE` can fail for a job if its coordinator takes over three seconds to write it to the ledger](writes-late-acceptance-meets-a-job.md)
 - **Open:** [On a REST catalog without idempotency keys, a `RENAME` that ends with `COMMIT_UNKNOWN` can keep dbt from building its model for ten minutes](writes-lost-rename-holds-back-its-source.md)
 - **Open:** [`optimize` fails with `COMMIT_CONFLICT` if a `MERGE`, `UPDATE` or `DELETE` changes one of its files meanwhile](writes-optimize-beside-merge.md)
 - **Open:** [On a REST catalog, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)
@@ -665,6 +674,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Two coordinators that started at once, on two copies of a store with one URL, could both pass](faults-two-starts-with-one-url.md)
 - [A query that fitted the disk failed with `DISK_FULL` beside a result that nobody read](faults-unread-result-keeps-the-disk.md)
 - [A query that waits five minutes for a core fails with `NO_PROGRESS` if it loses a worker before and after](faults-wait-for-a-core-counts-as-a-stall.md)
+- [When a bulk delete timed out, each sweep read every bundle of a long query again](growth-collector-repeats-a-failed-sweep.md)
 - [Each sweep listed the notes of all the writes of the last day](growth-each-sweep-lists-a-days-writes.md)
 - [After thousands of writes, a new collector on a slow store is late to remove a lost file](growth-first-sweep-is-slow.md)
 - [The keys that were listed for each statement grew with a table's versions of the last day](growth-metadata-is-listed-whole.md)
@@ -838,6 +848,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Through REST, a `DROP SCHEMA ... CASCADE` within ten minutes of a `COMMIT_UNKNOWN` in that schema can stop half way](writes-held-back-cascade-is-half-made.md)
 - [Through REST, a `CREATE TABLE` that was taken over and failed keeps its schema from being dropped for an hour or two](writes-hidden-table-blocks-a-drop.md)
 - [A replayed `CREATE TABLE` could leave a hidden table that nobody can load, and that held up other statements](writes-hidden-table-without-metadata.md)
+- [A job's compaction committed after `auto_upkeep` had been turned off](writes-job-outlives-its-switch.md)
 - [Writes do not renew vended credentials that the store refuses](writes-keep-refused-credentials.md)
 - [A file that landed after its write had ended stayed for good, if sweeps failed for long and the collector then changed](writes-late-file-outlasts-failed-sweeps.md)
 - [An expiry fails for good if the storage refuses only its coordinator](writes-local-denial-fails-an-expiry.md)
