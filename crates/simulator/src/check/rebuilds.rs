@@ -3,7 +3,7 @@
 //! Pauses, cuts and lossy links can make a sound worker look lost, so work that starts during or soon after them is
 //! excused. Kills, vanishings and takeovers excuse nothing. A notice excuses only making again what its worker holds unsaved
 //! and might well not get saved: just before the deadline, or sooner if its readers have too much left to finish by then.
-//! A thin link excuses making again what its worker holds.
+//! A thin link excuses making again what its worker holds unsaved.
 
 use std::time::Duration;
 
@@ -52,7 +52,7 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
                 None => first.running && is_young(again.launched),
                 Some(at) if first.held => {
                     (is_young(at) || long_before(at))
-                        && !sends_slowly(world, first.worker)
+                        && (first.stored.is_some_and(long_before) || !sends_slowly(world, first.worker))
                         && !was_doomed(world, (query, id.task.stage), first, again.launched)
                 }
                 Some(_) => saved_winner && world.settings.durability != Durability::Restart,
@@ -62,10 +62,10 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
     NoNeedlessRebuilds.requires(first.is_none(), || format!("{} ran {id} in spite of {first:?}", query.id()))
 }
 
-/// Whether its link is thin for good, beside those of most workers. A passing illness is excused like a cut.
+/// Whether its link is thin for good, beside those of most live workers. A passing illness is excused like a cut.
 fn sends_slowly(world: &World, worker: usize) -> bool {
-    let rate = |index: usize| world.workers[index].host.sending.rate();
-    2 * (0..world.workers.len()).filter(|&it| rate(it) > 2.0 * rate(worker)).count() >= world.workers.len()
+    let rate = |index: usize| world.workers[index].host.sending.uncapped_rate();
+    2 * world.live_workers().filter(|&it| rate(it) > 2.0 * rate(worker)).count() >= world.live_workers().count().max(1)
 }
 
 fn was_doomed(world: &World, (query, stage): (QueryIndex, StageId), output: &Execution, at: Time) -> bool {

@@ -31,6 +31,11 @@ impl Pipe {
         1e6 / self.us_for(1)
     }
 
+    /// The same, whatever caps it for the time being.
+    pub fn uncapped_rate(&self) -> f64 {
+        1e6 / self.us_per_unit
+    }
+
     fn us_for(&self, units: u64) -> f64 {
         units as f64 * self.us_per_unit.max(self.least_us_per_unit)
     }
