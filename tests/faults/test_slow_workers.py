@@ -5,11 +5,12 @@ from collections.abc import Iterator
 import pytest
 
 from harness import Client, Cluster, wait_until
-from harness.cluster import DISTRIBUTE
 from harness.cluster.illness import SLOWNESSES, Patient, ahead_of_other_programs
 from harness.system.network import Network
 
-# Every worker sends and receives about a megabyte for it.
+# Every worker sends and receives some megabytes for it, in few replies. Cut into crumbs, they would take an unoptimized build
+# as long on any link, and the worker would not be slow.
+SETTINGS = {"single_task_bytes": 0}
 SHUFFLE = """SELECT l_shipmode, count(*), max(l_comment) FROM (
     SELECT l_shipmode, l_comment, row_number() OVER (PARTITION BY l_partkey ORDER BY l_orderkey, l_linenumber) AS n
     FROM lineitem) WHERE n % 7 = 3 GROUP BY 1"""
@@ -26,7 +27,7 @@ def symptoms(cluster: Cluster) -> dict[str, str]:
 def ward(tmp_path, tpch) -> Iterator[tuple[Cluster, Patient]]:
     with (
         Network(tmp_path) as network,
-        Cluster(tmp_path, tpch, network=network, coordinator=DISTRIBUTE, worker={"cores": 1}) as cluster,
+        Cluster(tmp_path, tpch, network=network, coordinator=SETTINGS, worker={"cores": 1}) as cluster,
     ):
         with ahead_of_other_programs():
             patient = Patient(cluster.start(coordinators=1, workers=3))

@@ -151,7 +151,8 @@ impl Monitor {
             self.usual.update(panelists());
         }
         let judge = |(&worker, findings)| {
-            let record = Record { was_slow: fleet.health(worker).slow.is_some(), lacks_cpu: fleet.lacks_cpu(worker) };
+            let record =
+                Record { found: fleet.health(worker).slow.unwrap_or_default(), lacks_cpu: fleet.lacks_cpu(worker) };
             Some((worker, self.usual.judge(findings, fleet.info(worker)?.slots, record)?))
         };
         let slow: BTreeMap<_, _> = findings.iter().filter_map(judge).collect();

@@ -11,7 +11,7 @@ const SLOW_CPU: f64 = 0.5;
 const SLOW_CPU_IF_CROWDED: f64 = 0.25;
 const CROWDED_PERCENT: f64 = 70.0;
 const SLOW_LINK: f64 = 1.0 / 3.0;
-/// A slow worker must reach this multiple of the threshold to be well, since a probe is short, and the next may be luckier.
+/// A slow resource must reach this multiple of the threshold to be well, since a probe is short, and the next may be luckier.
 const CURE_FACTOR: f64 = 2.0;
 const MOST_FOR_CURE: f64 = 0.7;
 /// A link that gives each core a gigabit a second keeps it busy, however much more the other links carry.
@@ -20,7 +20,8 @@ const ENOUGH_BYTES_PER_SLOT_S: f64 = 125e6;
 /// What is known of a worker beside its probes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Record {
-    pub was_slow: bool,
+    /// Its speeds as they were last found. Only a resource that was slow has to reach the threshold of a cure.
+    pub found: Speed,
     /// Its tasks have lately had under half of the CPU time that others' have.
     pub lacks_cpu: bool,
 }
@@ -62,20 +63,22 @@ impl Usual {
         &self,
         findings: &Findings,
         slots: u32,
-        Record { was_slow, lacks_cpu }: Record,
+        Record { found, lacks_cpu }: Record,
     ) -> Option<(Sickness, Speed)> {
-        let if_under = |threshold: f64, speed: f64| {
+        let if_under = |threshold: f64, was_slow: bool, speed: f64| {
             let threshold = if was_slow { MOST_FOR_CURE.min(threshold * CURE_FACTOR) } else { threshold };
             if speed < threshold { speed } else { 1.0 }
         };
         // A small machine may have a small link. A large one need not have a large link.
         let (slots, percent) = (f64::from(slots), findings.speed_percent.map_or(self.cpu_percent, f64::from));
         let due = (self.bytes_per_s * (slots / self.slots).min(1.0)).min(slots * ENOUGH_BYTES_PER_SLOT_S);
-        let link =
-            |own: fn(LinkRates) -> u64| findings.link.map_or(1.0, |link| if_under(SLOW_LINK, own(link) as f64 / due));
+        let was_thin = found.sending.min(found.receiving) < 1.0;
+        let link = |own: fn(LinkRates) -> u64| {
+            findings.link.map_or(1.0, |link| if_under(SLOW_LINK, was_thin, own(link) as f64 / due))
+        };
         let slow_cpu = if self.cpu_percent < CROWDED_PERCENT && !lacks_cpu { SLOW_CPU_IF_CROWDED } else { SLOW_CPU };
         let speed = Speed {
-            cpu: if_under(slow_cpu, percent / self.cpu_percent),
+            cpu: if_under(slow_cpu, found.cpu < 1.0, percent / self.cpu_percent),
             sending: link(|it| it.sending),
             receiving: link(|it| it.receiving),
         };
@@ -119,7 +122,9 @@ mod tests {
         let beside = |own, others, record| symptom([own, others, others, others].map(|it| (it, 1000, 4)), record);
         let (blank, slow) = (Record::default(), Some(Symptom::Slow));
         assert_eq!(beside(30, 100, blank), slow);
-        assert_eq!([beside(60, 100, blank), beside(60, 100, Record { was_slow: true, ..blank })], [None, slow]);
+        let after = |cpu, sending| Record { found: Speed { cpu, sending, receiving: 1.0 }, ..blank };
+        assert_eq!([beside(60, 100, blank), beside(60, 100, after(0.3, 1.0))], [None, slow]);
+        assert_eq!(beside(60, 100, after(1.0, 0.1)), None, "only its link was slow");
         assert_eq!([beside(15, 40, blank), beside(15, 40, Record { lacks_cpu: true, ..blank })], [None, slow]);
         assert_eq!(beside(5, 6, blank), None);
     }
