@@ -25,8 +25,8 @@ For the same reason dividing gains less here than 30% suggests. Side by side, th
 without; in another pair of runs, one after the other, it was 1.54 and 0.99. That machine was too busy to tell. The case for
 dividing is the wide fleet, where a task's share is a thousandth and the hot key is still 30%. We have not measured that.
 
-## Windows
-A window's partition cannot be divided. But the commonest window only asks for the first few rows of each group, and the rest
+## The first rows of each group
+The commonest window only asks for the first few rows of each group, and the rest
 need not be shuffled: a scan's task drops a row once enough better ones of its group have passed.
 
 | | without | with |

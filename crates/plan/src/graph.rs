@@ -1,5 +1,7 @@
 //! A query's operators as plain data: all that is needed to distribute them, and nothing of how they work.
 
+use std::ops::RangeInclusive;
+
 use datafusion::arrow::compute::SortOptions;
 use datafusion::common::JoinType;
 use holdfast_protocol::Optimizations;
@@ -22,6 +24,8 @@ pub struct Graph {
     pub root: NodeIndex,
     /// The subplans whose partial results may be kept between queries.
     pub reusable: Vec<Reusable>,
+    /// The root reads their nodes only once they have been taken.
+    pub skew_plans: Vec<SkewPlan>,
     pub result_schema: EncodedSchema,
     /// Whether the result is an account of the stages instead of their rows.
     pub explain: bool,
@@ -31,6 +35,19 @@ pub struct Graph {
     pub may_reuse: bool,
     /// Those that the query runs without.
     pub disabled_optimizations: Optimizations,
+}
+
+/// Another way to make the rows of a window or an aggregate, which spreads a hot key over many tasks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SkewPlan {
+    /// The [`Kind::Grouped`] that it replaces.
+    pub usual: NodeIndex,
+    /// The node beneath that one whose rows it reads.
+    pub input: NodeIndex,
+    /// Its own nodes, of which the last gives its rows. They come before all that read `usual`.
+    pub nodes: RangeInclusive<NodeIndex>,
+    /// How many times the CPU time of `usual` it takes.
+    pub cost: u8,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -223,6 +240,20 @@ impl Scan {
 }
 
 impl Graph {
+    /// Lets the readers of `usual` read its skew plan.
+    pub fn take_skew_plan(&mut self, usual: NodeIndex) {
+        let Some(instead) = self.skew_plan(usual).map(|plan| *plan.nodes.end()) else { return };
+        let children = self.nodes[instead + 1..]
+            .iter_mut()
+            .flat_map(|node| node.inputs.iter_mut().chain(node.scalars.iter_mut().map(|(_, scalar)| scalar)));
+        let inputs = self.skew_plans.iter_mut().map(|plan| &mut plan.input);
+        children.chain(inputs).chain([&mut self.root]).filter(|it| **it == usual).for_each(|it| *it = instead);
+    }
+
+    pub fn skew_plan(&self, usual: NodeIndex) -> Option<&SkewPlan> {
+        self.skew_plans.iter().find(|plan| plan.usual == usual)
+    }
+
     /// A guess at the table data that all its scans read.
     pub fn read_bytes(&self) -> u64 {
         let bytes = |node: &Node| if let Kind::Scan(scan) = &node.kind { scan.read_bytes() } else { 0 };

@@ -182,7 +182,7 @@ pub fn advance(
         if progress.is_empty() { Progress::default() } else { codec::decode(progress).map_err(unreadable)? };
     progress.learn(finished);
     let sizing = Sizing::new(settings, fleet).for_tables_of(&graph);
-    sendable(OptimizationScope::without(graph.disabled_optimizations).run(|| stages::step(&graph, progress, sizing)))
+    sendable(OptimizationScope::without(graph.disabled_optimizations).run(|| stages::step(graph, progress, sizing)))
 }
 
 /// A task travels in one message, with its stage's body.

@@ -57,6 +57,7 @@ optimizations! {
     Colocation = "colocation",
     RangePartitionedJoin = "range_partitioned_join",
     SkewedJoin = "skewed_join",
+    SkewedGrouping = "skewed_grouping",
     NullKeyFilter = "null_key_filter",
     RuntimeFilterKeys = "runtime_filter_keys",
     RuntimeBloomFilter = "runtime_bloom_filter",

@@ -25,7 +25,7 @@ pub use holdfast_functions::{CATALOG, SCHEMA, Type};
 pub use metadata::{check_schema, function_reference};
 pub use optimize::{Capacity, estimate_rows};
 pub use pin::is_own;
-pub use plan::{SharedPlan, SharedScanExec};
+pub use plan::{SharedPlan, SharedScanExec, Substitute};
 pub use plan_key::PlanKey;
 pub use statement::Mode;
 pub use tables::{Definer, MemoryTables, Policy, RuleExpression, Tables, WriteTarget};

@@ -196,16 +196,23 @@ class _Shapes(Expressions):
             return f"SELECT {ranges} FROM {source}{self.where(columns, (0, 0, 0, 1))}"
         return f"SELECT s.region, {ranges} FROM {source} GROUP BY s.region"
 
+    def hot_key(self) -> str:
+        """Four fifths of the sales have one value, which no statistics show."""
+        return f"CASE WHEN s.id % 5 = 0 THEN s.order_id ELSE {self.pick('7', 'NULL')} END"
+
     def uniques(self) -> str:
         """Distinct counts: alone, beside other measures, or as the many columns of a pivot."""
         source, columns = self.sales(self.pick("sales", "sales_by_region"))
         counted = named(columns, "customer_id", "order_id", "reference", "url")
-        match self.in_turn("alone", "beside", "pivot", "many groups"):
+        match self.in_turn("alone", "beside", "pivot", "many groups", "hot key"):
             case "alone":
                 keys, counts, others = named(columns, "product_id"), [self.pick(*counted).sql], []
             case "beside":
                 keys = [self.pick(*named(columns, "status", "region", "is_gift", "quantity"))]
                 counts, others = [it.sql for it in self.rng.sample(counted, 2)], [self.measure(columns)]
+            case "hot key":
+                keys = [Column(self.hot_key(), NUMBERS)]
+                counts, others = [it.sql for it in named(columns, "reference", "url")], [self.measure(columns)]
             case "pivot":
                 value, [store] = "s.weight * s.cost", named(columns, "store")
                 stores = self.rng.sample(sorted(set(store.domain.values.to_pylist())), 10)
@@ -218,18 +225,22 @@ class _Shapes(Expressions):
 
     def window(self) -> str:
         """Shares of a total, running totals, ranks and differences."""
-        kind = self.in_turn("total", "running", "by key")
+        kind = self.in_turn("total", "running", "by key", "hot key")
         source, columns = self.sales("sales" if kind == "running" else "")
         value, by = self.number(columns, self.pick(0, 1)).sql, self.pick(*named(columns, "sold_at", "cost", "shipped"))
         groups = {"total": ["", "region", "status", "store"], "running": [""], "by key": ["order_id", "product_id"]}
-        partition = f"PARTITION BY s.{group}" if (group := self.pick(*groups[kind])) else ""
+        if kind == "hot key":
+            partition = f"PARTITION BY {self.hot_key()}"
+        else:
+            partition = f"PARTITION BY s.{group}" if (group := self.pick(*groups[kind])) else ""
         peers = f"{partition} ORDER BY {by.sql}{self.pick('', ' DESC', ' NULLS FIRST')}"
         calls = [f"sum({value}) OVER ({peers})", f"rank() OVER ({peers})", f"row_number() OVER ({peers}, s.id)"]
         calls += [f"max({value}) OVER ({peers}, s.id ROWS UNBOUNDED PRECEDING)"]
-        if kind == "by key":
+        if kind in ("by key", "hot key"):
             calls += [f"lag({value}) OVER ({peers}, s.id)", f"sum({value}) OVER ({peers}, s.id ROWS 6 PRECEDING)"]
-        if kind == "total":
-            calls = [f"{total}({value}) OVER ({partition})" for total in ("sum", "count", "max")]
+        if kind in ("total", "hot key"):
+            totals = [f"{total}({value}) OVER ({partition})" for total in ("sum", "count", "max")]
+            calls = totals if kind == "total" else calls + totals
         items = [Column(sql, NUMBERS) for sql in ("s.id", self.pick(*calls), "s.reference")] + named(columns, "status")
         return self.shown(items, source + self.where(columns, (0,) if kind == "running" else (0, 0, 1)), are_few=False)
 

@@ -19,6 +19,8 @@ const DESCENDING: i64 = 1;
 const NULLS_FIRST: i64 = 2;
 /// Every task holds all bounds. The start of a long key divides rows as correctly, if less finely.
 const MAX_BOUND_BYTES: usize = 256;
+/// Among fewer, comparing whole keys is as quick as another search.
+const MANY_TIED_BOUNDS: usize = 16;
 
 pub fn register(registry: &mut Registry) {
     registry.kernels(&[BOUND, RANGE]);
@@ -89,12 +91,23 @@ fn ranges(keys: &[&[u8]], bounds: &[&[u8]]) -> Vec<i64> {
         Some(std::iter::repeat_n(*end, same.len()))
     });
     let ends = ends.flatten().collect_vec();
-    let range = |(key, low, word): (&&[u8], usize, u64)| {
+    // Many bounds have one word if they begin with a hot key. The rows that tie with them get a search of their own.
+    let mut undecided = vec![Vec::new(); bounds.len()];
+    let range = |(row, key, low, word): (usize, &&[u8], usize, u64)| {
         let before = low + usize::from(of_bounds[low] < word);
         let tied = if of_bounds.get(before) == Some(&word) { &bounds[before..ends[before]] } else { &[] };
+        if (MANY_TIED_BOUNDS..bounds.len()).contains(&tied.len()) {
+            undecided[before].push(row);
+            return before as i64;
+        }
         (before + tied.partition_point(|bound| bound < key)) as i64
     };
-    izip!(keys, lows, of_keys).map(range).collect()
+    let mut all = izip!(0.., keys, lows, of_keys).map(range).collect_vec();
+    for (before, rows) in undecided.iter().enumerate().filter(|(_, rows)| !rows.is_empty()) {
+        let within = ranges(&rows.iter().map(|row| keys[*row]).collect_vec(), &bounds[before..ends[before]]);
+        rows.iter().zip(within).for_each(|(row, within)| all[*row] += within);
+    }
+    all
 }
 
 fn padded(bytes: &[u8]) -> u64 {

@@ -26,7 +26,7 @@ use datafusion::physical_plan::DisplayFormatType;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use holdfast_plan::files::MostListedFiles;
-use holdfast_plan::graph::{Graph, Kind, Node, NodeIndex, Origin, Shrink, TopRows};
+use holdfast_plan::graph::{Graph, Kind, Node, NodeIndex, Origin, Shrink, SkewPlan, TopRows};
 use holdfast_plan::template::{Encoded, EncodedSchema, Exec, Expr, Template};
 use holdfast_protocol::{Column, Optimization, codec};
 use holdfast_sql::{Analyzed, Mode};
@@ -51,7 +51,9 @@ pub async fn lower(analyzed: &Analyzed, settings: &PlannerSettings) -> Result<(G
 
 async fn lower_listing(analyzed: &Analyzed, most: MostListedFiles) -> Result<(Graph, SchemaRef)> {
     let explain = !matches!(analyzed.mode, Mode::Run);
-    let mut lowering = Lowering { explain, ..Lowering::default() };
+    let substitutes = analyzed.shared.iter().filter_map(|shared| shared.substitute);
+    let cut_for_skew = substitutes.flat_map(|it| [it.usual, it.input]).collect();
+    let mut lowering = Lowering { explain, cut_for_skew, ..Lowering::default() };
     for shared in &analyzed.shared {
         lowering.materialize(shared, initial::plan(&shared.plan, most).await?)?;
     }
@@ -65,6 +67,7 @@ async fn lower_listing(analyzed: &Analyzed, most: MostListedFiles) -> Result<(Gr
             nodes: lowering.nodes,
             root,
             reusable: Vec::new(),
+            skew_plans: lowering.skew_plans,
             result_schema,
             explain,
             write,
@@ -156,6 +159,10 @@ struct Lowering {
     identities: Vec<Identity>,
     shareable: HashMap<u128, NodeIndex>,
     materialized: HashMap<u32, shared::Materialized>,
+    /// The subplans that stand apart only for a skew plan's sake. Their mentions add no node, so that the usual plan is
+    /// what it would be without one.
+    cut_for_skew: Vec<u32>,
+    skew_plans: Vec<SkewPlan>,
     /// The scalar subqueries in scope, by number.
     scalars: HashMap<usize, NodeIndex>,
     /// The recursive CTEs in scope.

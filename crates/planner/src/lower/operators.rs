@@ -205,7 +205,7 @@ pub(super) fn draft(operator: &Exec, inputs: Vec<NodeIndex>) -> Result<Draft> {
     }
 }
 
-fn only_renames(operator: &Exec) -> bool {
+pub(super) fn only_renames(operator: &Exec) -> bool {
     operator.downcast_ref::<ProjectionExec>().is_some_and(|projection| {
         let copied = projection.expr().iter().map(|column| column_index(&column.expr));
         copied.eq((0..projection.input().schema().fields().len()).map(Some))

@@ -269,6 +269,12 @@ impl<'a> Walk<'a> {
         hashes.weights.iter().any(|bytes| *bytes > 3 * usual && !self.sizing.is_small(bytes / 8))
     }
 
+    /// The share of a stage's bytes that its largest partition has.
+    pub(super) fn largest_share(&self, port: Port) -> f64 {
+        let weights = Hashes::of(self, &[port]).weights;
+        weights.iter().copied().max().unwrap_or(0) as f64 / weights.iter().sum::<u64>().max(1) as f64
+    }
+
     fn assign_skewed(&self, divided: Port, repeated: Port) -> Vec<Share> {
         let hashes = Hashes::of(self, &[divided, repeated]);
         let producers = vec![1; self.stage_at(divided).tasks as usize];

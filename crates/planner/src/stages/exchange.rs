@@ -109,7 +109,9 @@ impl Walk<'_> {
         let materialized = self.progress.get(stage);
         Ok(match &materialized.layout {
             _ if self.sizing.is_small(bytes) => self.read_whole(stage),
-            Layout::Hashed(keys) if self.sizing.enough_partitions(materialized.partitions, bytes) => {
+            Layout::Hashed(keys)
+                if !materialized.is_lopsided && self.sizing.enough_partitions(materialized.partitions, bytes) =>
+            {
                 let keys = HashKeys::new(keys);
                 self.read_partitioned(stage, |port| Partitioning::Hashed { reads: vec![port], keys })
             }
@@ -172,6 +174,7 @@ impl Walk<'_> {
             partitions,
             guessed_rows,
             sizes: None,
+            is_lopsided: false,
         });
         stage.id
     }

@@ -10,7 +10,7 @@ use super::{Decided, Walk};
 /// Some of a grouping's keys, by which a coarser grouping above wants the rows. One shuffle by them serves both.
 pub(super) struct Narrowed {
     keys: Vec<usize>,
-    /// Whether the grouping above would get a hot key's rows in one task anyway, as a window does.
+    /// Whether the grouping above would get a hot key's rows in one task anyway, as a window without a skew plan does.
     is_skewed_anyway: bool,
 }
 
@@ -45,7 +45,7 @@ impl Walk<'_> {
 
     /// If a shuffle is needed to bring equal `keys` together, it is by `hashed`, which are some of them.
     fn shuffle(&mut self, index: NodeIndex, keys: &[usize], hashed: &[usize]) -> Decided<Fragment> {
-        self.narrow(index, hashed, true);
+        self.narrow(index, hashed, !self.is_input_of_skew_plan(index));
         let fragment = self.distribute(index, hashed)?;
         self.bring_together(index, fragment, keys, hashed)
     }
@@ -104,7 +104,7 @@ impl Walk<'_> {
         match &node.kind {
             Kind::RowWise(_) | Kind::Barrier => self.narrow(node.inputs[0], &beneath, is_skewed_anyway),
             Kind::Partial(..) | Kind::PartialTopN(_) => self.narrow(node.inputs[0], &beneath, false),
-            Kind::Grouped { keys: own, .. } if own.len() > beneath.len() => {
+            Kind::Grouped { keys: own, .. } if own.len() > beneath.len() && !self.is_in_skew_plan(index) => {
                 let values = keys.iter().filter_map(|key| self.most_values(index, *key)).max();
                 let bytes = self.bytes(index, self.analysis.fact_rows(index) as f64);
                 if values.is_some_and(|values| self.sizing.spreads_well(values, bytes))

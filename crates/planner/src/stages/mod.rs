@@ -27,6 +27,7 @@ mod range_partitioned;
 mod reuse;
 mod runtime_filters;
 mod sizing;
+mod skew;
 mod values;
 mod waves;
 mod weights;
@@ -70,9 +71,20 @@ pub fn first_step(
     (with_progress(step, &walk.progress), forecasts)
 }
 
-pub fn step(graph: &Graph, progress: Progress, sizing: Sizing) -> PlanStep {
-    let mut walk = Walk::new(graph, progress, sizing, Figures::Measured);
-    with_progress(walk.run(), &walk.progress)
+/// A walk that finds a hot key is followed by another, through the skew plan.
+pub fn step(mut graph: Graph, mut progress: Progress, sizing: Sizing) -> PlanStep {
+    let (mut stages, mut taken) = (Vec::new(), 0);
+    loop {
+        progress.skewed[taken..].iter().for_each(|usual| graph.take_skew_plan(*usual));
+        taken = progress.skewed.len();
+        let mut walk = Walk::new(&graph, progress, sizing, Figures::Measured);
+        let mut step = walk.run();
+        stages.append(&mut step.stages);
+        progress = walk.progress;
+        if progress.skewed.len() == taken {
+            return with_progress(PlanStep { stages, ..step }, &progress);
+        }
+    }
 }
 
 fn with_progress(step: PlanStep, progress: &Progress) -> PlanStep {
@@ -255,7 +267,11 @@ impl<'a> Walk<'a> {
             Kind::Grouped { keys, .. } if let Some(enough) = self.enough_groups(index, keys) => {
                 self.group_in_waves(index, keys, enough)
             }
-            Kind::Grouped { keys, .. } if !keys.is_empty() => Ok(self.group(index, keys)?.apply(index, node)),
+            Kind::Grouped { keys, .. } if !keys.is_empty() => {
+                let input = self.group(index, keys)?;
+                self.check_for_hot_key(index, &input)?;
+                Ok(input.apply(index, node))
+            }
             Kind::Grouped { .. } => {
                 let inputs = self.each_input(index, Self::gather)?;
                 Ok(Fragment::combine(index, Action::of(&node.kind), inputs))

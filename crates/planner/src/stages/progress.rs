@@ -35,6 +35,8 @@ pub struct Progress {
     pub(super) accepted_at_us: i64,
     /// The tops of the reusable subplans that a runtime filter from above has entered.
     pub(super) filtered: BTreeSet<NodeIndex>,
+    /// The nodes whose skew plans have been taken.
+    pub(super) skewed: Vec<NodeIndex>,
     /// Of every stage, if the query is being explained.
     pub(super) accounts: Vec<Account>,
 }
@@ -49,6 +51,8 @@ pub(super) struct Materialized {
     pub partitions: u32,
     pub guessed_rows: f64,
     pub sizes: Option<StageSizes>,
+    /// Whether it has a hot partition, and is therefore read by producer.
+    pub is_lopsided: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,7 +174,8 @@ impl Progress {
         reached[graph.root] = true;
         for (index, node) in graph.nodes.iter().enumerate().rev() {
             if reached[index] && self.all_for(index).next().is_none() {
-                node.children().for_each(|child| reached[child] = true);
+                let of_skew_plan = graph.skew_plan(index).map(|plan| plan.input);
+                node.children().chain(of_skew_plan).for_each(|child| reached[child] = true);
             }
         }
         self.materialized.retain(|materialized| reached[materialized.node]);

@@ -2,11 +2,12 @@
 //!
 //! All of a group's values would meet in one task. So each such value gets two groupings of its own, as it does in
 //! `single_distinct` when it is alone, and their results are joined by their keys.
+//!
+//! Statistics tell only of the mean group. Where that is small and the largest may not be, this is the aggregate's skew plan.
 
 use std::collections::{HashMap, HashSet};
 
-use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Column, Result};
+use datafusion::common::{Column, Result, internal_err};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, when};
 use holdfast_functions::Type;
@@ -14,10 +15,10 @@ use holdfast_functions::aggregate::function;
 use holdfast_protocol::Optimization;
 use itertools::Itertools;
 
+use super::Estimate;
 use super::cardinality::Values;
 use super::large_windows::attach;
 use super::stacked_distinct::count_stacked;
-use super::{Estimate, prune_columns};
 use crate::optimize::ExactExpr;
 use crate::plan::{Materializer, build, reads_work_table};
 
@@ -32,17 +33,28 @@ const FEW_GROUPS: f64 = 1000.;
 /// Each costs two groupings and a join, which is too much to spend on a doubt for a wide pivot. More counts are stacked.
 const MAX_DOUBTED_AGGREGATES: usize = 8;
 
-pub fn group_by_each_value(plan: LogicalPlan, materializer: &mut Materializer) -> Result<LogicalPlan> {
-    let split = plan.transform_up_with_subqueries(|node| match &node {
-        LogicalPlan::Aggregate(aggregate)
-            if let Some(values) = large_values(aggregate)
-                && !reads_work_table(&node) =>
-        {
-            join_of_groupings(aggregate, &values, materializer).map(Transformed::yes)
-        }
-        _ => Ok(Transformed::no(node)),
-    })?;
-    if split.transformed { prune_columns(split.data) } else { Ok(split.data) }
+/// Gives `None` if no group can have many values.
+pub fn rewrite(aggregate: &Aggregate, with: &mut Materializer) -> Result<Option<LogicalPlan>> {
+    if !aggregate.aggr_expr.iter().any(|call| distinct_call(call).is_some()) || reads_work_table(&aggregate.input) {
+        return Ok(None);
+    }
+    let (rows, groups) =
+        (Estimate::of(&aggregate.input), Estimate::of(&LogicalPlan::Aggregate(aggregate.clone())).rows);
+    if let Some(large) = large_values(aggregate, &rows, groups) {
+        Optimization::LargeDistinct.record(large.single.len());
+        Optimization::StackedDistinct.record(large.stacked.len());
+        return join_of_groupings(aggregate, &large, with).map(Some);
+    }
+    // A hot key is like a single group.
+    let may_be_hot = rows.rows >= MANY_VALUES && Optimization::SkewedGrouping.is_enabled();
+    let large = may_be_hot.then(|| large_values(aggregate, &rows, 1.)).flatten();
+    let Some(large) = large.filter(|it| it.single.len() <= MAX_DOUBTED_AGGREGATES) else { return Ok(None) };
+    let spread = |operator: LogicalPlan, with: &mut Materializer| match &operator {
+        LogicalPlan::Aggregate(aggregate) => join_of_groupings(aggregate, &large, with),
+        _ => internal_err!("an aggregate has turned into another operator"),
+    };
+    // One group's values cannot spill, so this is worth any price.
+    with.with_skew_plan(LogicalPlan::Aggregate(aggregate.clone()), 0, spread).map(Some)
 }
 
 /// The name of the function without `DISTINCT`, and a value that is NULL where the `FILTER` fails.
@@ -73,8 +85,8 @@ struct LargeValues {
     stacked: Vec<(Type, Expr)>,
 }
 
-/// `None` if there are none.
-fn large_values(aggregate: &Aggregate) -> Option<LargeValues> {
+/// Those of `groups` equal groups of these `rows`. `None` if there are none.
+fn large_values(aggregate: &Aggregate, rows: &Estimate, groups: f64) -> Option<LargeValues> {
     let values = aggregate.aggr_expr.iter().filter_map(distinct_call).map(|(_, value)| value);
     let values = values.unique_by(|value| ExactExpr::of(value.clone())).collect_vec();
     let input = aggregate.input.schema();
@@ -85,8 +97,6 @@ fn large_values(aggregate: &Aggregate) -> Option<LargeValues> {
     if values.is_empty() || !aggregate.group_expr.iter().all(is_plain) {
         return None;
     }
-    let (rows, groups) =
-        (Estimate::of(&aggregate.input), Estimate::of(&LogicalPlan::Aggregate(aggregate.clone())).rows);
     let counted = aggregate.aggr_expr.iter().filter_map(distinct_call).filter(|(name, _)| *name == "count");
     let counted: HashSet<_> = counted.map(|(_, value)| ExactExpr::of(value)).collect();
     let (are_few, mut large) = (values.len() <= MAX_DOUBTED_AGGREGATES, LargeValues::default());
@@ -111,8 +121,6 @@ fn large_values(aggregate: &Aggregate) -> Option<LargeValues> {
 }
 
 fn join_of_groupings(aggregate: &Aggregate, large: &LargeValues, with: &mut Materializer) -> Result<LogicalPlan> {
-    Optimization::LargeDistinct.record(large.single.len());
-    Optimization::StackedDistinct.record(large.stacked.len());
     let mut define = |name, expr: &Expr| (with.ids.fresh(name), expr.clone().unalias());
     let keys = aggregate.group_expr.iter().map(|key| define("key", key)).collect_vec();
     let values = large.single.iter().chain(large.stacked.iter().map(|(_, value)| value));

@@ -127,9 +127,23 @@ impl Capacity {
 pub fn avoid_cliffs(plan: LogicalPlan, materializer: &mut Materializer, capacity: Capacity) -> Result<LogicalPlan> {
     let plan = alternative_keys::join_by_each_alternative(plan, materializer)?;
     let plan = null_safe_keys::rewrite(plan)?;
-    // It makes groupings, which may need the next.
-    let plan = large_windows::spread_large_windows(plan, materializer, capacity)?;
-    large_distinct::group_by_each_value(plan, materializer)
+    spread_large_groups(plan, materializer, capacity)
+}
+
+/// Windows and `DISTINCT` aggregates take one pass, since each materializes its input, where a later pass would not look.
+fn spread_large_groups(plan: LogicalPlan, with: &mut Materializer, capacity: Capacity) -> Result<LogicalPlan> {
+    let kept = large_windows::top_ranks_in(&plan)?;
+    let spread = plan.transform_up_with_subqueries(|node| {
+        let spread = match &node {
+            LogicalPlan::Window(window) if !kept.contains(&window.window_expr) => {
+                large_windows::rewrite(window, with, capacity)?
+            }
+            LogicalPlan::Aggregate(aggregate) => large_distinct::rewrite(aggregate, with)?,
+            _ => None,
+        };
+        Ok(spread.map_or(Transformed::no(node), Transformed::yes))
+    })?;
+    if spread.transformed { prune_columns(spread.data) } else { Ok(spread.data) }
 }
 
 /// It numbers the columns that rules add, so each plan has its own.

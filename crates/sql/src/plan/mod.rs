@@ -7,7 +7,7 @@ mod subquery;
 
 pub use ids::{ColumnIds, is_reserved_name};
 pub use shared::{
-    Materializer, Plans, SharedPlan, SharedScanExec, SharedTable, behind_barrier, finish, mention, reads_work_table,
-    share,
+    Materializer, Plans, SharedPlan, SharedScanExec, SharedTable, Substitute, behind_barrier, finish, mention,
+    reads_work_table, share,
 };
 pub use subquery::{Apply, apply, outer_references};

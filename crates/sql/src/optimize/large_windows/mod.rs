@@ -4,6 +4,8 @@
 //! over small ranges of the order with what precedes each range added in (`running`), and a window over overlapping
 //! blocks of rows for a function that looks at a row's neighbours (`neighbours`). Since those are ordinary operators,
 //! stages, retries and lineage need know nothing of this.
+//!
+//! Statistics tell only of the mean partition. Where that is small and the largest may not be, this is the window's skew plan.
 
 mod call;
 mod neighbours;
@@ -12,16 +14,17 @@ mod totals;
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
-use datafusion::common::{Column, NullEquality, Result};
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Column, NullEquality, Result, internal_err};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Operator, SortExpr, Window};
 use holdfast_functions::Context;
 use holdfast_protocol::Optimization;
 use itertools::Itertools;
 
+use super::Capacity;
 use super::cardinality::{Estimate, column_index, position};
-use super::{Capacity, prune_columns};
+use super::eager_aggregation::Partials;
 use crate::plan::{Materializer, build, reads_work_table};
 use call::{Call, Needs};
 
@@ -34,11 +37,24 @@ const ROWS_PER_TOTAL: f64 = 1e3;
 /// Up to this rank, the planner drops the other rows before they reach the window.
 const TOP_ROWS: f64 = 1e4;
 
-pub fn spread_large_windows(
-    plan: LogicalPlan,
-    materializer: &mut Materializer,
-    capacity: Capacity,
-) -> Result<LogicalPlan> {
+/// Gives `None` if the window is best left as it is, whatever its keys are.
+pub fn rewrite(window: &Window, with: &mut Materializer, capacity: Capacity) -> Result<Option<LogicalPlan>> {
+    let Some(large) = Large::of(window) else { return Ok(None) };
+    if large.pays(capacity) {
+        return large.spread(window, with).map(Some);
+    }
+    let Some(cost) = large.cost_at_any_skew(window).filter(|_| Optimization::SkewedGrouping.is_enabled()) else {
+        return Ok(None);
+    };
+    let spread = |operator: LogicalPlan, with: &mut Materializer| match &operator {
+        LogicalPlan::Window(window) => large.spread(window, with),
+        _ => internal_err!("a window has turned into another operator"),
+    };
+    with.with_skew_plan(LogicalPlan::Window(window.clone()), cost, spread).map(Some)
+}
+
+/// The calls of the windows of which only the first few ranks are wanted.
+pub fn top_ranks_in(plan: &LogicalPlan) -> Result<Vec<Vec<Expr>>> {
     let mut kept = Vec::new();
     plan.apply_with_subqueries(|node| {
         if let LogicalPlan::Filter(filter) = node {
@@ -46,16 +62,7 @@ pub fn spread_large_windows(
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
-    let spread = plan.transform_up_with_subqueries(|node| match &node {
-        LogicalPlan::Window(window)
-            if !kept.contains(&window.window_expr)
-                && let Some(large) = Large::of(window, capacity) =>
-        {
-            large.spread(window, materializer).map(Transformed::yes)
-        }
-        _ => Ok(Transformed::no(node)),
-    })?;
-    if spread.transformed { prune_columns(spread.data) } else { Ok(spread.data) }
+    Ok(kept)
 }
 
 /// The call of the window beneath the filter, if it is a rank of which the filter keeps only the first few.
@@ -80,17 +87,19 @@ fn top_ranks(filter: &Filter) -> Option<Vec<Expr>> {
     (is_ranking && split_conjunction(&filter.predicate).into_iter().any(is_limit)).then(|| window.window_expr.clone())
 }
 
-/// A window that can be spread, and should be.
+/// A window of many rows that can be spread.
 struct Large {
     keys: Vec<Column>,
     order: Vec<SortExpr>,
     calls: Vec<Call>,
-    /// An estimate.
+    // Estimates.
     rows: f64,
+    bytes: f64,
+    partitions: f64,
 }
 
 impl Large {
-    fn of(window: &Window, capacity: Capacity) -> Option<Self> {
+    fn of(window: &Window) -> Option<Self> {
         let input = window.input.schema();
         let functions: Vec<_> = window.window_expr.iter().map(call::function_of).collect::<Option<_>>()?;
         let (keys, order) =
@@ -102,30 +111,43 @@ impl Large {
         let names = window.schema.columns().split_off(input.fields().len());
         let calls = names.into_iter().zip(functions).map(|(name, function)| Call::of(name, function, input));
         let calls: Vec<_> = calls.collect::<Option<_>>()?;
-        let partitions: f64 = keys.iter().map(|key| estimate.values(key, input).distinct).product();
-        let (pays, optimization) = match calls.iter().all(|call| call.needs == Needs::Partition) {
-            true => (estimate.rows >= ROWS_PER_TOTAL * partitions, Optimization::LargeWindowTotal),
-            false => {
-                // Neighbours take a second shuffle and sort. The others pay once a partition is too much for one task.
-                let is_cheap = calls.iter().all(|call| matches!(call.needs, Needs::Partition | Needs::Summary));
-                let bytes = estimate.rows * estimate.row_bytes() * if is_cheap { LEAST_TASKS } else { 1. };
-                (capacity.tasks(bytes) >= LEAST_TASKS * partitions, Optimization::LargeOrderedWindow)
-            }
-        };
+        let partitions = keys.iter().map(|key| estimate.values(key, input).distinct).product();
         let has_plain_keys =
             keys.iter().chain(order.iter().map(|key| &key.expr)).all(|key| running::as_key(key, input).is_some());
         let keys = keys.iter().map(|key| key.try_as_col().cloned()).collect::<Option<_>>()?;
-        (has_plain_keys && pays && optimization.fires()).then(|| Self {
-            keys,
-            order: order.clone(),
-            calls,
-            rows: estimate.rows,
+        let (rows, bytes) = (estimate.rows, estimate.rows * estimate.row_bytes());
+        has_plain_keys.then(|| Self { keys, order: order.clone(), calls, rows, bytes, partitions })
+    }
+
+    /// Whether even the mean partition is worth spreading. If so, that is counted.
+    fn pays(&self, capacity: Capacity) -> bool {
+        if !self.is_ordered() {
+            return self.rows >= ROWS_PER_TOTAL * self.partitions && Optimization::LargeWindowTotal.fires();
+        }
+        // Neighbours take a second shuffle and sort. The others pay once a partition is too much for one task.
+        let bytes = self.bytes * if self.has_neighbours() { 1. } else { LEAST_TASKS };
+        capacity.tasks(bytes) >= LEAST_TASKS * self.partitions && Optimization::LargeOrderedWindow.fires()
+    }
+
+    /// How many times the window's CPU time it takes when it is spread (journal/skew.md). `None` if a hot key would be no
+    /// better off, as in a total that keeps all its values.
+    fn cost_at_any_skew(&self, window: &Window) -> Option<u8> {
+        let totals = self.calls(|needs| needs == Needs::Partition).filter_map(Call::as_aggregate).collect_vec();
+        let shrinks = totals.is_empty() || Partials::of(&totals, window.input.schema()).is_some();
+        (shrinks && !self.keys.is_empty()).then_some(match (self.is_ordered(), self.has_neighbours()) {
+            (false, _) => 1,
+            (true, false) => 3,
+            (true, true) => 6,
         })
+    }
+
+    fn is_ordered(&self) -> bool {
+        self.calls.iter().any(|call| call.needs != Needs::Partition)
     }
 
     fn spread(mut self, window: &Window, materializer: &mut Materializer) -> Result<LogicalPlan> {
         let mut rows = window.input.as_ref().clone();
-        let is_ordered = self.calls.iter().any(|call| call.needs != Needs::Partition);
+        let is_ordered = self.is_ordered();
         if is_ordered && self.order.is_empty() {
             // Any order will do for numbering them, and a random one divides evenly.
             let lot = materializer.ids.fresh("lot");

@@ -62,9 +62,11 @@ impl Large {
             keys.collect::<Option<_>>().ok_or_else(|| internal_datafusion_err!("a key has no ranges"))?;
 
         let [lot, gathered, bounds] = ["lot", "sample", "bounds"].map(|hint| with.ids.fresh(hint));
-        let wanted = (self.rows / ROWS_PER_RANGE).clamp(RANGES.0, RANGES.1);
+        // It is rounded, so that the plan, and with it the key of a result, outlasts a commit that changes the estimate.
+        let expected = self.rows.log2().floor().exp2();
+        let wanted = (expected / ROWS_PER_RANGE).clamp(RANGES.0, RANGES.1);
         // Few rows reach the top-N, which is slow. If there are fewer than expected, ranges get no larger for it.
-        let is_drawn = Expr::Column(lot.clone()).lt(lit(wanted / self.rows));
+        let is_drawn = Expr::Column(lot.clone()).lt(lit(wanted / expected));
         let sample = LogicalPlan::Sort(Sort {
             input: Arc::new(build::filter(build::extend(rows, vec![(lot.clone(), random()?)])?, Some(is_drawn))?),
             expr: vec![Expr::Column(lot).sort(true, false)],

@@ -5,7 +5,7 @@ use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 
 use super::{Large, Needs, attach};
-use crate::optimize::{count_distinct, single_distinct};
+use crate::optimize::{count_distinct, large_distinct, single_distinct};
 use crate::plan::{Materializer, build};
 
 impl Large {
@@ -22,6 +22,8 @@ impl Large {
             return Ok(plan);
         }
         let totals = single_distinct::rewrite(build::aggregate(rows, self.keys.clone(), calls)?)?;
-        attach(count_distinct::rewrite(totals)?, plan, &self.keys, with)
+        let totals = count_distinct::rewrite(totals)?;
+        let spread = if let LogicalPlan::Aggregate(it) = &totals { large_distinct::rewrite(it, with)? } else { None };
+        attach(spread.unwrap_or(totals), plan, &self.keys, with)
     }
 }

@@ -36,6 +36,27 @@ pub struct Materializer<'a> {
 impl Materializer<'_> {
     /// The same rows and columns, computed once however often the result is used.
     pub fn materialize(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        Ok(self.add(plan, None)?.1)
+    }
+
+    /// The same as `operator`, which has one input. `spread` gets it, and gives a plan that makes its rows at any skew with
+    /// `cost` times the work. The planner takes that one if it measures a hot key.
+    pub fn with_skew_plan(
+        &mut self,
+        operator: LogicalPlan,
+        cost: u8,
+        spread: impl FnOnce(LogicalPlan, &mut Self) -> Result<LogicalPlan>,
+    ) -> Result<LogicalPlan> {
+        let (input, rows) = self.add(operator.inputs()[0].clone(), None)?;
+        let operator = operator.map_children(|_| Ok(Transformed::yes(rows.clone())))?.data.recompute_schema()?;
+        let (usual, mention) = self.add(operator.clone(), None)?;
+        let spread = spread(operator, self)?;
+        self.add(spread, Some(Substitute { usual, input, cost }))?;
+        Ok(mention)
+    }
+
+    /// Gives the new subplan's id, and a mention of it.
+    fn add(&mut self, plan: LogicalPlan, substitute: Option<Substitute>) -> Result<(u32, LogicalPlan)> {
         let (names, plan) = (plan.schema().columns(), prune_columns(plan)?);
         let table = SharedTable::new(plan.clone(), self.ids)?;
         table.estimate.get_or_init(|| Estimate::of(&plan));
@@ -45,9 +66,10 @@ impl Materializer<'_> {
             plan,
             columns: (0..names.len()).collect(),
             is_sealed: false,
+            substitute,
             scan: scan.clone(),
         });
-        mention_as(&scan, names)
+        Ok((id, mention_as(&scan, names)?))
     }
 
     /// The same rows for every reader.
@@ -77,8 +99,20 @@ pub struct SharedPlan {
     pub columns: Vec<usize>,
     /// Of a barrier that not even comparisons and keys may cross.
     pub is_sealed: bool,
+    /// Present if it is a skew plan, which nothing mentions.
+    pub substitute: Option<Substitute>,
     /// One of its mentions.
     scan: LogicalPlan,
+}
+
+/// What a skew plan may replace. See [`Materializer::with_skew_plan`].
+#[derive(Clone, Copy)]
+pub struct Substitute {
+    /// The id of the subplan that has the same rows.
+    pub usual: u32,
+    /// The id of the subplan that both read.
+    pub input: u32,
+    pub cost: u8,
 }
 
 impl SharedPlan {
@@ -136,7 +170,8 @@ impl Finisher {
                     self.copied.insert(id, plan);
                 } else {
                     let columns = (0..plan.schema().fields().len()).collect();
-                    self.materialized.push(SharedPlan { id, plan, columns, is_sealed: false, scan: node.clone() });
+                    let (substitute, scan) = (None, node.clone());
+                    self.materialized.push(SharedPlan { id, plan, columns, is_sealed: false, substitute, scan });
                 }
             }
             let Some(body) = self.copied.get(&table.id) else { return Ok(Transformed::no(node)) };

@@ -22,7 +22,7 @@ use datafusion::datasource::{DefaultTableSource, TableType, provider_as_source};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableProviderFilterPushDown, TableScan};
 use datafusion::physical_plan::ExecutionPlan;
 pub use exec::SharedScanExec;
-pub use materialize::{Materializer, Plans, SharedPlan, finish};
+pub use materialize::{Materializer, Plans, SharedPlan, Substitute, finish};
 
 use super::subquery::outer_references;
 use super::{ColumnIds, build};
