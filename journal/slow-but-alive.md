@@ -35,6 +35,8 @@ Saving sends every byte over the thin link once, so it wins only for what is rea
 | Each direction had its own median | Of three workers, two received slowly, and the third was blamed for its sending: 2 of 500 uneven seeds | The lower median counts for both |
 | All attempts of a slow link's worker were raced | Needless attempts, for tasks about to end | They are raced by their predicted end |
 | A doubted link was probed without the cores | A throttled worker first seems slow to its readers. Its link passed, which put off the probe of its cores. | Both are probed |
+| A slow worker had to reach the threshold of a cure with every resource | One whose link had mended stayed aside for over 10 s, for its CPU time on a crowded machine | Only with the resource that was slow |
+| The test's query came in 140 replies of 25 KB | Unoptimized, it took 1.5 s with a thin link and without, so the link was found only by chance, once after 127 s | It comes in 6 replies, takes twice as long on that link, and the third query finds it |
 | On crowded machines only a quarter of the CPU time counted as slow | 30% was found after 95 s, or never | A half counts, if the worker's tasks show it too |
 
 ## Measured

@@ -1,4 +1,4 @@
-"""A key with most of the rows is spread over many tasks, in windows and in distinct counts, once the shuffle shows it."""
+"""A key with most of the rows is spread over many tasks, in windows and distinct counts, once a shuffle shows it."""
 
 import duckdb
 import pytest
@@ -51,7 +51,7 @@ def tables(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def client(tmp_path_factory, tables):
-    with Cluster(tmp_path_factory.mktemp("cluster"), tables, coordinator=SETTINGS, worker={"cores": 4}) as cluster:
+    with Cluster(tmp_path_factory.mktemp("cluster"), tables, coordinator=SETTINGS, worker={"cores": 6}) as cluster:
         yield cluster.start(workers=2).client()
 
 
@@ -85,7 +85,7 @@ def test_even_keys_have_the_plan_that_they_would_have_without_one(name, client):
 @pytest.mark.parametrize("name", ["distinct counts", "running sum"])
 def test_a_successor_rebuilds_a_skew_plan_from_the_log(name, new_cluster, tables, services, proxy, history):
     settings = SETTINGS | {"durability": "lineage", "inline_result_bytes": 0}
-    cluster = new_cluster(tables, **services, worker_env=proxy.env, coordinator=settings, worker={"cores": 3})
+    cluster = new_cluster(tables, **services, worker_env=proxy.env, coordinator=settings, worker={"cores": 4})
     client, sql = cluster.start(2, 2).client(history=history), QUERIES[name].replace("KEY", "hot")
     proxy.hold("/pages/")
     query = client.submit(sql)["id"]

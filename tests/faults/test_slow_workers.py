@@ -8,8 +8,8 @@ from harness import Client, Cluster, wait_until
 from harness.cluster.illness import SLOWNESSES, Patient, ahead_of_other_programs
 from harness.system.network import Network
 
-# Every worker sends and receives some megabytes for it, in few replies. Cut into crumbs, they would take an unoptimized build
-# as long on any link, and the worker would not be slow.
+# Every worker sends and receives some megabytes for it, in few replies. Cut into crumbs, they would take
+# an unoptimized build as long on any link, and the worker would not be slow.
 SETTINGS = {"single_task_bytes": 0}
 SHUFFLE = """SELECT l_shipmode, count(*), max(l_comment) FROM (
     SELECT l_shipmode, l_comment, row_number() OVER (PARTITION BY l_partkey ORDER BY l_orderkey, l_linenumber) AS n

@@ -46,7 +46,7 @@ pub struct SkewPlan {
     pub input: NodeIndex,
     /// Its own nodes, of which the last gives its rows. They come before all that read `usual`.
     pub nodes: RangeInclusive<NodeIndex>,
-    /// How many times the CPU time of `usual` it takes.
+    /// How many times the work of `usual` it takes. With 0, it is taken however few the slots are.
     pub cost: u8,
 }
 

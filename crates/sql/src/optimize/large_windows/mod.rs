@@ -129,15 +129,15 @@ impl Large {
         capacity.tasks(bytes) >= LEAST_TASKS * self.partitions && Optimization::LargeOrderedWindow.fires()
     }
 
-    /// How many times the window's CPU time it takes when it is spread (journal/skew.md). `None` if a hot key would be no
-    /// better off, as in a total that keeps all its values.
+    /// How many times the window's work it takes when it is spread, with a margin for its stages (journal/skew.md). `None` if
+    /// a hot key would be no better off, as in a total that keeps all its values.
     fn cost_at_any_skew(&self, window: &Window) -> Option<u8> {
         let totals = self.calls(|needs| needs == Needs::Partition).filter_map(Call::as_aggregate).collect_vec();
         let shrinks = totals.is_empty() || Partials::of(&totals, window.input.schema()).is_some();
         (shrinks && !self.keys.is_empty()).then_some(match (self.is_ordered(), self.has_neighbours()) {
             (false, _) => 1,
-            (true, false) => 3,
-            (true, true) => 6,
+            (true, false) => 5,
+            (true, true) => 8,
         })
     }
 
