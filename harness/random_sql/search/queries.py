@@ -225,7 +225,7 @@ class _Shapes(Expressions):
 
     def window(self) -> str:
         """Shares of a total, running totals, ranks and differences."""
-        kind = self.in_turn("total", "running", "by key", "hot key")
+        kind = self.in_turn("total", "running", "by key", "total", "running", "hot key")
         source, columns = self.sales("sales" if kind == "running" else "")
         value, by = self.number(columns, self.pick(0, 1)).sql, self.pick(*named(columns, "sold_at", "cost", "shipped"))
         groups = {"total": ["", "region", "status", "store"], "running": [""], "by key": ["order_id", "product_id"]}
