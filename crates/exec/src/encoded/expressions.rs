@@ -31,14 +31,19 @@ use holdfast_columns::{Coded, PerDictionary, coded, encoded_batch, flat, is_enco
 use holdfast_functions::kernel::bytes_of_rows;
 use holdfast_plan::template::Expr;
 use holdfast_protocol::Optimization;
+use holdfast_shuffle::without_slack;
 use itertools::Itertools;
 
 use super::narrow::Narrow;
 use crate::batches::BATCH_ROWS;
+use crate::spill;
 
 /// No part is computed for a larger dictionary, since the task cannot yield meanwhile.
 const MOST_VALUES: usize = 1 << 18;
 const MOST_PART_BYTES: usize = 32 << 20;
+/// A part of more than a batch's values is kept only while its task holds at most this fraction of its share of memory.
+/// Parts cannot be spilled, and a query may have any number of them.
+const SHARE_DIVISOR: usize = 4;
 /// Larger results are left to the rows, so that a function's limit on the size of a batch counts each row's.
 const MOST_VALUE_BYTES: usize = 4 << 10;
 const MOST_REWRITES: usize = 32;
@@ -53,7 +58,14 @@ pub struct Expressions {
     /// The columns that expressions compute with, in order.
     operands: Vec<(usize, PerDictionary<()>)>,
     rewrites: HashMap<Sharing, Rewrite>,
+    memory: Memory,
+}
+
+#[derive(Clone)]
+struct Memory {
     pool: Arc<dyn MemoryPool>,
+    /// What the whole task may hold with a large part.
+    most_bytes: usize,
 }
 
 /// The expressions, for batches whose columns share their codes in one way.
@@ -97,7 +109,9 @@ impl Expressions {
     pub fn new(exprs: Vec<Expr>, schema: SchemaRef, context: &TaskContext) -> Self {
         let operands = exprs.iter().filter(|expr| !expr.is::<Column>()).flat_map(columns_of).sorted().dedup();
         let operands = operands.map(|column| (column, PerDictionary::default())).collect();
-        Self { exprs, schema, operands, rewrites: HashMap::new(), pool: Arc::clone(context.memory_pool()) }
+        let memory =
+            Memory { pool: Arc::clone(context.memory_pool()), most_bytes: spill::share_bytes(context) / SHARE_DIVISOR };
+        Self { exprs, schema, operands, rewrites: HashMap::new(), memory }
     }
 
     pub fn over<'a>(&'a mut self, batch: &'a RecordBatch) -> Result<Values<'a>> {
@@ -106,8 +120,8 @@ impl Expressions {
             return Ok(Values { batch, exprs: &self.exprs, rewritten: None, columns, flat: vec![], plain: vec![] });
         }
         let mut sharing = self.sharing(batch);
-        let pool = Arc::clone(&self.pool);
-        let parts = self.rewrite(&sharing)?.parts.iter_mut().map(|part| part.column(batch, &pool));
+        let memory = self.memory.clone();
+        let parts = self.rewrite(&sharing)?.parts.iter_mut().map(|part| part.column(batch, &memory));
         match parts.collect::<Option<Vec<_>>>() {
             Some(parts) => columns.extend(parts),
             None => {
@@ -181,9 +195,9 @@ impl Rewrite {
 
 impl Part {
     /// Its value for each row, as a coded column.
-    fn column(&mut self, batch: &RecordBatch, pool: &Arc<dyn MemoryPool>) -> Option<ArrayRef> {
+    fn column(&mut self, batch: &RecordBatch, memory: &Memory) -> Option<ArrayRef> {
         let operands = Coded::together(self.expr.columns.iter().map(|column| batch.column(*column)))?;
-        let results = self.results.entry(&operands).get_or_insert_with(|| self.expr.for_each_value(&operands, pool));
+        let results = self.results.entry(&operands).get_or_insert_with(|| self.expr.for_each_value(&operands, memory));
         results.as_ref().map(|(results, _)| coded(operands[0].codes.clone(), Arc::clone(results)))
     }
 }
@@ -199,20 +213,25 @@ impl Compact {
     }
 
     /// `None` if it fails for some value, or if the results are too large.
-    fn for_each_value(&self, operands: &[Coded], pool: &Arc<dyn MemoryPool>) -> Option<(ArrayRef, MemoryReservation)> {
+    fn for_each_value(&self, operands: &[Coded], memory: &Memory) -> Option<(ArrayRef, MemoryReservation)> {
         let (count, mut results) = (operands[0].values.len(), Vec::new());
-        let reservation = MemoryConsumer::new("results for a dictionary").register(pool);
+        let reservation = MemoryConsumer::new("results for a dictionary").register(&memory.pool);
         for start in (0..count).step_by(BATCH_ROWS) {
             let rows = BATCH_ROWS.min(count - start);
             let values = operands.iter().map(|operand| plain(&operand.values.slice(start, rows)));
             let batch = encoded_batch(values.try_collect().ok()?, rows).ok()?;
             let result = self.expr.evaluate(&batch).ok()?.into_array(rows).ok()?;
-            let sizes = bytes_of_rows(&result);
-            reservation.try_grow(sizes.iter().sum()).ok()?;
-            if reservation.size() > MOST_PART_BYTES || sizes.iter().any(|bytes| *bytes > MOST_VALUE_BYTES) {
+            if bytes_of_rows(&result).iter().any(|bytes| *bytes > MOST_VALUE_BYTES) {
                 return None;
             }
-            results.push(result);
+            // The start of a text would keep all of that text in memory.
+            let (result, bytes) = without_slack(&encoded_batch(vec![result], rows).ok()?).ok()?;
+            reservation.try_grow(bytes).ok()?;
+            let is_short = count > BATCH_ROWS && memory.pool.reserved() > memory.most_bytes;
+            if is_short || reservation.size() > MOST_PART_BYTES {
+                return None;
+            }
+            results.push(Arc::clone(result.column(0)));
         }
         let results = concat(&results.iter().map(AsRef::as_ref).collect_vec()).ok()?;
         Optimization::DictionaryExpression.record(1);

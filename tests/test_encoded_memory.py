@@ -1,0 +1,47 @@
+"""What is computed once for a dictionary only saves time, so it must not take the memory that the rows need."""
+
+from collections import Counter
+
+import duckdb
+import pytest
+
+from harness import Cluster
+
+pytestmark = pytest.mark.xdist_group("encoded_memory")
+
+MEMORY, SHOPS, SALES = 512 << 20, 100_000, 400_000
+TABLES = {
+    "shops": f"SELECT i AS shop_id, repeat('n', 120) || i AS name FROM range({SHOPS}) t(i)",
+    "sales": f"SELECT i AS id, i * 7 % {SHOPS} AS shop_id, md5(i::varchar) AS note FROM range({SALES}) t(i)",
+}
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    tables = tmp_path_factory.mktemp("tables")
+    for table, rows in TABLES.items():
+        (tables / table).mkdir()
+        duckdb.sql(f"COPY ({rows}) TO '{tables}/{table}/0.parquet' (COMPRESSION zstd, ROW_GROUP_SIZE {SALES})")
+    settings = {"coordinator": {"single_task_bytes": 0}, "worker": {"cores": 2, "memory": MEMORY}}
+    with Cluster(tmp_path_factory.mktemp("cluster"), tables, **settings) as cluster:
+        yield cluster.start(workers=1).client()
+
+
+def run(client, labels):
+    """How often an expression was computed for the table of shops, and the most that a grouping has reserved."""
+    counts = ", ".join(f"count(if(id >= {least}, {label}))" for least, label in enumerate(labels))
+    result = client.query(f"SELECT {counts}, max(note) FROM sales LEFT JOIN shops USING (shop_id) GROUP BY id < 0")
+    assert [row[:-1] for row in result.rows] == [tuple(SALES - least for least in range(len(labels)))]
+    stages = client.profile(result.id).stages
+    fired = sum((Counter(stage["optimizations"]) for stage in stages), Counter())
+    operators = [it for stage in stages for it in stage["operators"] if "Aggregate" in it["name"]]
+    return fired["dictionary_expression"], max(it["peak_memory_bytes"] for it in operators)
+
+
+def test_one_expression_is_computed_for_a_large_table(client):
+    assert run(client, ["name || '!'"])[0] > 0
+
+
+def test_many_expressions_leave_most_of_the_memory_to_the_rows(client):
+    computed, peak_bytes = run(client, [f"name || '{number}'" for number in range(6)])
+    assert computed > 0 and peak_bytes < MEMORY / 10
