@@ -17,6 +17,7 @@ use parquet::errors::ParquetError;
 
 use super::block::Block;
 use super::chunks::Chunks;
+use super::decoder::bounds;
 use crate::fetch::Requester;
 
 pub struct SomePages {
@@ -87,7 +88,9 @@ impl SomePages {
         let as_bytes = |error| decode(bytes_reader(&self.reader, self.footer.field(self.field)).ok_or(error)?);
         let values = decoding(&self.footer.file, || decode(self.reader.clone()).or_else(as_bytes))?;
         let sparse = |values| Block::sparse(values, present.len(), present.set_indices());
-        Ok(Arc::new(Block::from_stored(&self.footer, self.field, values, sparse)))
+        let block = Block::from_stored(&self.footer, self.field, values, sparse);
+        bounds::check(&self.footer, &self.row_group, self.field, &block, rows.len())?;
+        Ok(Arc::new(block))
     }
 
     fn decode(

@@ -5,7 +5,7 @@
 //! whatever is left, and is the oracle of the tests.
 
 mod ahead;
-mod bounds;
+pub mod bounds;
 mod codebook;
 mod cursor;
 mod dictionary;
