@@ -14,6 +14,7 @@
 //! error. The batch is then evaluated without parts, and only that can fail the query.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch};
@@ -46,6 +47,8 @@ const MOST_PART_BYTES: usize = 32 << 20;
 const SHARE_DIVISOR: usize = 4;
 /// Larger results are left to the rows, so that a function's limit on the size of a batch counts each row's.
 const MOST_VALUE_BYTES: usize = 4 << 10;
+/// What a part is given at a time. A function may need many times that, and for values that no row has.
+const MOST_OPERAND_BYTES: usize = 1 << 20;
 const MOST_REWRITES: usize = 32;
 
 /// For each of the columns that expressions compute with: the first of them that has the same codes, if it is coded and
@@ -212,12 +215,12 @@ impl Compact {
         Ok(Self { expr: Arc::clone(expr).transform_up(renumber).data()?, columns })
     }
 
-    /// `None` if it fails for some value, or if the results are too large.
+    /// `None` if it fails for some value, or if a value or the results are too large.
     fn for_each_value(&self, operands: &[Coded], memory: &Memory) -> Option<(ArrayRef, MemoryReservation)> {
         let (count, mut results) = (operands[0].values.len(), Vec::new());
         let reservation = MemoryConsumer::new("results for a dictionary").register(&memory.pool);
-        for start in (0..count).step_by(BATCH_ROWS) {
-            let rows = BATCH_ROWS.min(count - start);
+        for run in runs_of_values(operands)? {
+            let (start, rows) = (run.start, run.len());
             let values = operands.iter().map(|operand| plain(&operand.values.slice(start, rows)));
             let batch = encoded_batch(values.try_collect().ok()?, rows).ok()?;
             let result = self.expr.evaluate(&batch).ok()?.into_array(rows).ok()?;
@@ -287,6 +290,25 @@ impl Values<'_> {
             empty => empty.insert(plain(self.flat[column].as_ref().unwrap_or(&self.columns[column]))?),
         }))
     }
+}
+
+/// Cuts the dictionaries into the runs that are evaluated at once. `None` if one value is too large for a run.
+fn runs_of_values(operands: &[Coded]) -> Option<Vec<Range<usize>>> {
+    let sizes = operands.iter().map(|operand| bytes_of_rows(operand.values)).collect_vec();
+    let (count, mut runs, mut start, mut run_bytes) = (sizes[0].len(), Vec::new(), 0, 0);
+    for value in 0..count {
+        let bytes: usize = sizes.iter().map(|sizes| sizes[value]).sum();
+        if bytes > MOST_OPERAND_BYTES {
+            return None;
+        }
+        if value - start == BATCH_ROWS || run_bytes + bytes > MOST_OPERAND_BYTES {
+            runs.push(start..value);
+            (start, run_bytes) = (value, 0);
+        }
+        run_bytes += bytes;
+    }
+    runs.push(start..count);
+    Some(runs)
 }
 
 /// A function whose result can be far larger than its arguments, as that of `repeat` is, could use up the task's memory for
