@@ -263,8 +263,9 @@ fn record_speed(now: Time, fleet: &mut Fleet, round: &Round, worker: NodeId, fou
         (Some(_), None) if round.compares_speed && is_proven => health.slow = found,
         (Some(_), None) => health.speed_check = SpeedCheck::Compared,
         (None, _) if speed_percent.is_none() && link.is_none() => {}
-        // A slow link that could not be probed is not known to be better.
-        (None, Some(before)) if !health.has_rested(now) || (link.is_none() && before.cpu >= 1.0) => {}
+        (None, Some(_)) if !health.has_rested(now) => {}
+        // A slow link whose probe has failed is not known to be better. One that no probe could ever clear is no longer blamed.
+        (None, Some(before)) if link.is_none() && before.cpu >= 1.0 && round.can_judge_link(worker) => {}
         (None, Some(_)) if round.compares_speed => {
             health.gauges = Default::default();
             health.trust_speed(now);

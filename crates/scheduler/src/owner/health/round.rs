@@ -68,8 +68,8 @@ impl Round {
             let (before, after) = partners.split_at(turn % partners.len().max(1));
             let partners = after.iter().chain(before).filter(|(id, _)| *id != worker && check != SpeedCheck::None);
             let mut link_partners: Vec<_> = partners.take(LINK_PARTNERS).cloned().collect();
-            // With one partner, either end may be the slow one. That can show a cure, but no fault.
-            if link_partners.len() < LINK_PARTNERS && health.slow.is_none() {
+            // With one partner, either end may be the slow one.
+            if link_partners.len() < LINK_PARTNERS {
                 link_partners.clear();
             }
             let examination = Examination {
@@ -103,6 +103,11 @@ impl Round {
 
     pub fn is_over(&self, now: Time, fleet: &Fleet) -> bool {
         now - self.began >= LONGEST_ROUND || self.awaited.iter().all(|&worker| !fleet.can_examine(worker))
+    }
+
+    /// Whether the panel has enough other workers to tell this one's link from theirs.
+    pub fn can_judge_link(&self, worker: NodeId) -> bool {
+        self.panel.iter().filter(|&&it| it != worker).count() >= LINK_PARTNERS
     }
 
     /// Whether the two have reached each other.
