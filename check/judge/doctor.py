@@ -54,6 +54,11 @@ def _lose_after_the_post(_: History, story: Story) -> None:
     _repeat(story, start, op="status", code=404)
 
 
+def _lose_while_held(history: History, story: Story) -> None:
+    story.answered("trino start")[0]["body"] = {"nextUri": f"/v1/statement/{story.id}/start?reads=true"}
+    _lose_after_the_post(history, story)
+
+
 def _submit_after_all_commits(history: History, story: Story) -> None:
     for request in story.requests:
         request["t0"] += history.run["seconds"] * 2
@@ -97,6 +102,10 @@ def _is_of(name: str) -> Callable[[Story], bool]:
 
 def _is_trino(story: Story) -> bool:
     return story.about["habit"] == "trino" and story.outcome == "complete" and story.pages[0]["count"] > 0
+
+
+def _is_trino_read(story: Story) -> bool:
+    return _is_trino(story) and not story.template.verb
 
 
 def _has_an_integer(history: History, story: Story) -> bool:
@@ -154,6 +163,7 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
     yield "right_trino_rows", "a lost row", _is_trino, _drop_a_trino_row
     yield "errors_are_explicit", "a link's 503", _is_trino, lambda _, s: s.answered("trino next")[0].update(code=503)
     yield "never_lost", "an error at Trino's first link, and a 404", _is_trino, _lose_after_the_post
+    yield "never_lost", "a held read that is not found", _is_trino_read, _lose_while_held
     for checker, name, suits, spoil in (
         ("audited_once", "no line", _is_read, lambda _, s: s.audit_lines.clear()),
         ("audited_once", "a line twice", _is_read, lambda _, s: s.audit_lines.extend(list(s.audit_lines))),

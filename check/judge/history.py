@@ -3,6 +3,7 @@
 from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from check import changes, extremes, journal, queries, statements
 from check.clients.client import NO_ANSWER
@@ -58,7 +59,15 @@ class Story:
         """The query had been admitted by this."""
         started = [request for request in self.answered("trino start") if not self._refused(request["body"])]
         started += [request for request in self.answered("trino next") if "columns" in request["body"]]
+        if self.is_held_read:
+            moved_on = (request for request in self.answered("trino next") if "nextUri" in request["body"])
+            started += [request for request in moved_on if not _is_held(request["body"])]
         return min((request["t1"] for request in self.statuses + self.answered("page") + started), default=NEVER)
+
+    @property
+    def is_held_read(self) -> bool:
+        """It was sent by Trino's protocol, and was told to wait at a link for its start."""
+        return not self.template.verb and any(_is_held(request["body"]) for request in self.answered("trino start"))
 
     @property
     def was_refused_in_doubt(self) -> bool:
@@ -70,7 +79,7 @@ class Story:
         """Trino's protocol gives an id even to a statement that cannot be planned, and to one that has not started."""
         if "columns" in start:
             return False
-        if self.template.verb or self.template.errors or "/start" in start.get("nextUri", ""):
+        if self.template.verb or self.template.errors or _is_held(start):
             return True
         first = [request["body"] for request in self.answered("trino next") if request["step"] == 1]
         errors = {body.get("error", {}).get("errorName") for body in first}
@@ -329,6 +338,10 @@ def _attribute_rollbacks(table: Table) -> None:
 def is_done_without_rows(body: dict) -> bool:
     """Whether this is the result, in Trino's protocol, of a statement such as `DROP`."""
     return body.get("columns") == [] and "updateType" in body
+
+
+def _is_held(body: dict) -> bool:
+    return urlsplit(body.get("nextUri", "")).path.endswith("/start")
 
 
 def error_code(error: dict) -> str:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from check.judge.history import FINAL, NEVER, Story
+from check.judge.history import FINAL, NEVER, Story, error_code
 from check.plan import EXPIRY_SLACK_SECONDS, RETENTION_SECONDS
 
 
@@ -11,6 +11,11 @@ def never_lost(story: Story) -> Iterator[str]:
     for request in story.requests:
         if request["code"] == 404 and request["t0"] > accepted_at:
             yield f"{request['op']} got 404 after the query was accepted"
+    if story.is_held_read:
+        signs_of_loss = {"NOT_FOUND"} if story.sent("cancel", "trino cancel") else {"NOT_FOUND", "CANCELLED"}
+        errors = (request["body"].get("error") for request in story.answered("trino next"))
+        for code in signs_of_loss & {error_code(error) for error in errors if error}:
+            yield f"it waited at a link for its start, and got {code} there"
 
 
 def ends(story: Story) -> Iterator[str]:
