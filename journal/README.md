@@ -164,6 +164,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Runtime filters of any size](large-runtime-filters.md)
 - [A broadcast spreads through its readers](broadcast-relays.md)
 - [A shuffle's cost follows its bytes, not its pairs](merged-shuffles.md)
+- [An idle worker costs next to nothing](idle-workers.md)
 - [Kept plans, whole results and shared runs](whole-results.md)
 - [Partial results that outlast appends and churn](partial-results.md)
 - [A second profile: NULLs, aggregates' states and the shuffle's loops](second-profile.md)

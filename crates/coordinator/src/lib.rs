@@ -25,6 +25,7 @@ mod confirmed;
 mod console;
 mod contacts;
 mod context;
+mod directory;
 mod driver;
 mod failure_detector;
 mod fleet_log;

@@ -117,6 +117,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     parts.spawn(positions::note_all(node.catalogs.clone()));
     parts.spawn(crate::access::survey(service.clone()));
     parts.spawn(node.audit.clone().run());
+    parts.spawn(crate::directory::list_coordinators(node.clone()));
     parts.spawn(crate::partials::list_homes(node.driver.clone(), node.partials.clone()));
     parts.spawn(fleet_log::run(node.driver.clone()));
     parts.spawn(trends::sample(node.driver.clone(), node.metrics.clone()));

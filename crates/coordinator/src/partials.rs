@@ -3,26 +3,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_partials::{Client, Homes, Member};
+use holdfast_partials::{Client, Homes};
+use holdfast_protocol::Home;
 use holdfast_scheduler::owner::NodeState;
 
 use crate::driver::Driver;
 
-/// Listing a large fleet takes the scheduler's time, and there a change moves few keys.
 const LIST_EVERY: Duration = Duration::from_millis(250);
-const LIST_LATER_PER_WORKER: Duration = Duration::from_millis(2);
+/// Each change is a message to every worker, so a large fleet's changes are gathered for longer.
+const LIST_LATER_PER_WORKER: Duration = Duration::from_millis(1);
 
 /// Never returns.
 pub async fn list_homes(driver: Driver, client: Arc<Client>) {
     loop {
-        let members = driver.inspect(|scheduler, _| {
-            let sound =
-                scheduler.workers().into_iter().filter(|it| it.state == NodeState::Active && it.set_aside.is_none());
-            Vec::from_iter(sound.map(|worker| Member { id: worker.info.id, url: worker.info.url }))
-        });
-        let members = members.await;
-        let pause = LIST_EVERY + LIST_LATER_PER_WORKER * members.len() as u32;
-        client.set_homes(Arc::new(Homes(members)));
+        let workers = driver.inspect(|scheduler, _| scheduler.workers()).await;
+        let pause = LIST_EVERY + LIST_LATER_PER_WORKER * workers.len() as u32;
+        let active = workers.into_iter().filter(|worker| worker.state == NodeState::Active);
+        let homes = Arc::new(Homes::among(active.map(|worker| Home { id: worker.info.id, url: worker.info.url })));
+        client.set_homes(homes.clone());
+        driver.directory.set_homes(homes);
         tokio::time::sleep(pause).await;
     }
 }

@@ -98,6 +98,11 @@ impl Readiness {
         self.ledger.lock().note();
     }
 
+    /// Whether the ledger has lately answered without a long gap.
+    pub fn has_ledger(&self) -> bool {
+        self.ledger.lock().longest_silence() <= LOST_AFTER
+    }
+
     /// A peer that has a service which this node has lost. Stable ones go first, since the others own the queries.
     pub fn better_peer(&self) -> Option<Member> {
         let peers = self.better_peers.borrow();

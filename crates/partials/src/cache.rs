@@ -11,12 +11,12 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use holdfast_protocol::ReuseKey;
+use itertools::Itertools;
 use parking_lot::Mutex;
 
-use crate::{Coverage, Entry, ExtentId, Hit, Lookup, Partials, Survey};
+use crate::entry::Outline;
+use crate::{Coverage, Entry, ExtentId, Hit, Lookup, MOST_FOUND_BYTES, Partials, Shard, Survey, within};
 
-/// One reply has entries of at most this size in all. A task holds them while it runs.
-const MOST_REPLY_BYTES: usize = 32 << 20;
 /// At most this many entries of one key begin with the same extent, since each lookup goes through them. They differ in
 /// their thresholds or their other extents.
 const MOST_VARIANTS: usize = 256;
@@ -97,25 +97,36 @@ impl Cache {
         });
     }
 
-    pub fn keys(&self) -> Vec<ReuseKey> {
-        self.state.lock().slots.keys().copied().collect()
-    }
-
-    pub fn entries_of(&self, key: ReuseKey) -> Vec<Arc<Entry>> {
+    pub fn shards(&self) -> Vec<Shard> {
         let state = self.state.lock();
-        state.slots.get(&key).into_iter().flat_map(HashMap::values).flatten().map(|slot| slot.entry.clone()).collect()
+        state.slots.values().flat_map(HashMap::values).flatten().map(|slot| slot.entry.shard()).unique().collect()
     }
 
-    fn hits(&self, lookup: &Lookup) -> Vec<Hit> {
+    pub fn entries_of(&self, shard: Shard) -> Vec<Arc<Entry>> {
+        let state = self.state.lock();
+        let of_key = state.slots.get(&shard.key).into_iter().flat_map(HashMap::values).flatten();
+        of_key.map(|slot| &slot.entry).filter(|entry| entry.shard() == shard).cloned().collect()
+    }
+
+    pub(crate) fn outlines(&self, lookup: &Lookup) -> Vec<Outline> {
+        let state = self.state.lock();
+        let Some(slots) = state.slots.get(&lookup.key) else { return Vec::new() };
+        let candidates = lookup.extents.iter().filter_map(|extent| slots.get(extent)).flatten();
+        candidates.filter(|slot| lookup.accepts(&slot.entry.contents)).map(|slot| slot.entry.outline()).collect()
+    }
+
+    /// Returns the entries that serve the lookup, among those that it would place in these shards.
+    pub fn find_in(&self, lookup: &Lookup, shards: &[u8], most_bytes: usize) -> Vec<Arc<Entry>> {
         let State { slots, floor, .. } = &mut *self.state.lock();
         let Some(slots) = slots.get_mut(&lookup.key) else { return Vec::new() };
-        let candidates = lookup.extents.iter().filter_map(|extent| slots.get(extent)).flatten();
+        let firsts = lookup.extents.iter().filter(|&&extent| shards.contains(&lookup.shards.of(extent)));
+        let candidates = firsts.filter_map(|extent| slots.get(extent)).flatten();
         let hits = lookup.choose(candidates.map(|slot| &slot.entry));
         for Hit { entry, .. } in &hits {
             let variants = slots.get_mut(&entry.contents.extents[0]).into_iter().flatten();
             variants.filter(|slot| Arc::ptr_eq(&slot.entry, entry)).for_each(|slot| slot.touch(*floor));
         }
-        hits
+        within(most_bytes, hits.into_iter().map(|hit| hit.entry))
     }
 }
 
@@ -159,12 +170,7 @@ impl State {
 #[async_trait]
 impl Partials for Cache {
     async fn find(&self, lookup: &Lookup) -> Vec<Arc<Entry>> {
-        let mut bytes = 0;
-        let fits = |entry: &Arc<Entry>| {
-            bytes += entry.bytes();
-            bytes <= MOST_REPLY_BYTES
-        };
-        self.hits(lookup).into_iter().map(|hit| hit.entry).take_while(fits).collect()
+        self.find_in(lookup, &lookup.shard_numbers(), MOST_FOUND_BYTES)
     }
 
     fn keep(&self, entry: Entry) {
@@ -175,8 +181,7 @@ impl Partials for Cache {
 #[async_trait]
 impl Survey for Cache {
     async fn survey(&self, lookup: &Lookup) -> Vec<Coverage> {
-        let coverage = |Hit { entry, positions }| Coverage { positions, entry_bytes: entry.bytes() as u64 };
-        self.hits(lookup).into_iter().map(coverage).collect()
+        lookup.cover(self.outlines(lookup))
     }
 }
 
@@ -186,7 +191,7 @@ mod tests {
     use crate::entry::tests::{entry, lookup};
 
     fn has(cache: &Cache, extent: u8) -> bool {
-        !cache.hits(&lookup(&[extent])).is_empty()
+        !cache.find_in(&lookup(&[extent]), &[0], usize::MAX).is_empty()
     }
 
     #[test]
@@ -229,7 +234,7 @@ mod tests {
         damaged.contents.blocks.clear();
         cache.keep(damaged);
         cache.keep(entry(&[1], 8, 1));
-        let entries = cache.entries_of(lookup(&[]).key);
+        let entries = cache.entries_of(entry(&[1], 8, 1).shard());
         assert_eq!((entries.len(), lookup(&[1]).verify(entries).len()), (1, 1));
     }
 }

@@ -1,4 +1,4 @@
-//! Requests to the homes of a key, over HTTP, and a home's answers to them.
+//! Requests to the homes of a key, over HTTP.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -6,14 +6,12 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryFutureExt;
-use holdfast_protocol::{ENGINE_VERSION, NodeId, codec};
+use holdfast_protocol::{ENGINE_VERSION, Home, NodeId};
 use holdfast_retry::SilentPeers;
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
-use crate::{Cache, Coverage, Entry, Homes, Lookup, Member, Partials, Survey};
+use crate::{Coverage, Entry, Homes, Lookup, Survey};
 
 /// A lookup waits about as long as the scan would take, but within these limits.
 const LEAST_PATIENCE: Duration = Duration::from_millis(100);
@@ -26,31 +24,6 @@ const AVOID_SILENT_FOR: Duration = Duration::from_secs(2);
 /// Where a worker takes requests. Entries never pass between versions of the engine.
 pub fn path() -> String {
     format!("/internal/{ENGINE_VERSION}/partials")
-}
-
-/// Where a coordinator tells its [`Homes`].
-pub fn members_path() -> String {
-    format!("{}/homes", path())
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum Request {
-    Find(Lookup),
-    Survey(Lookup),
-    Keep(Vec<Arc<Entry>>),
-}
-
-impl Request {
-    pub async fn answer(self, cache: &Cache) -> Bytes {
-        match self {
-            Self::Find(lookup) => codec::encode(&cache.find(&lookup).await),
-            Self::Survey(lookup) => codec::encode(&cache.survey(&lookup).await),
-            Self::Keep(entries) => {
-                entries.into_iter().for_each(|entry| cache.insert(entry));
-                Bytes::new()
-            }
-        }
-    }
 }
 
 pub struct Client {
@@ -77,32 +50,24 @@ impl Client {
         *self.homes.lock() = homes;
     }
 
-    /// Returns what the first home that answers has, or nothing.
-    pub async fn ask<T: DeserializeOwned>(&self, lookup: &Lookup, request: fn(Lookup) -> Request) -> Vec<T> {
-        /// More would not fit in the body of a request.
-        const MOST_EXTENTS: usize = 200_000;
-        let patience = Duration::from_nanos(lookup.work.saturating_mul(NANOS_PER_ROW));
-        let mut first_extents = lookup.clone();
-        first_extents.extents.truncate(MOST_EXTENTS);
-        let (homes, body) = (self.homes(), codec::encode(&request(first_extents)));
-        for home in homes.of(lookup.key) {
-            let patience = patience.clamp(LEAST_PATIENCE, MOST_PATIENCE);
-            let reply = self.post(home, body.clone(), patience, &self.slow).await;
-            if let Some(answer) = reply.and_then(|reply| codec::decode(&reply).ok()) {
-                return answer;
-            }
-        }
-        Vec::new()
+    /// Returns what the homes of these shards have for the lookup.
+    pub async fn find(&self, lookup: &Lookup, shards: Vec<u8>) -> Vec<Arc<Entry>> {
+        self.homes().find(lookup, shards, |home, request| self.ask(lookup, home, request)).await
     }
 
-    /// Sends an encoded [`Request::Keep`]. `None` unless it has arrived.
-    pub async fn send(&self, home: &Member, request: Bytes) -> Option<()> {
+    async fn ask(&self, lookup: &Lookup, home: Home, request: Bytes) -> Option<Bytes> {
+        let patience = Duration::from_nanos(lookup.work.saturating_mul(NANOS_PER_ROW));
+        self.post(&home, request, patience.clamp(LEAST_PATIENCE, MOST_PATIENCE), &self.slow).await
+    }
+
+    /// Sends an encoded [`crate::Request::Keep`]. `None` unless it has arrived.
+    pub async fn send(&self, home: &Home, request: Bytes) -> Option<()> {
         self.post(home, request, SEND_WITHIN, &self.silent).await.map(drop)
     }
 
     async fn post(
         &self,
-        home: &Member,
+        home: &Home,
         request: Bytes,
         patience: Duration,
         avoided: &SilentPeers<NodeId>,
@@ -113,7 +78,7 @@ impl Client {
             return None;
         }
         let mut request = self.http.post(format!("{}{}", home.url, path())).body(request).timeout(patience);
-        if self.homes().0.len() > MOST_LASTING_PEERS {
+        if self.homes().len() > MOST_LASTING_PEERS {
             request = request.header(reqwest::header::CONNECTION, "close");
         }
         let reply = async { request.send().and_then(async |reply| reply.error_for_status()?.bytes().await).await };
@@ -124,6 +89,6 @@ impl Client {
 #[async_trait]
 impl Survey for Client {
     async fn survey(&self, lookup: &Lookup) -> Vec<Coverage> {
-        self.ask(lookup, Request::Survey).await
+        self.homes().survey(lookup, |home, request| self.ask(lookup, home, request)).await
     }
 }

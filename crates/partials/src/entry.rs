@@ -7,8 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use holdfast_protocol::sabotage::is_left_out;
 use holdfast_protocol::{ReuseKey, codec};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Shard, Shards};
 
 /// An entry must fit in the body of one request.
 pub const MOST_ENTRY_BYTES: usize = 3 << 20;
@@ -16,6 +19,18 @@ pub const MOST_ENTRY_BYTES: usize = 3 << 20;
 /// A hash of all that decides which rows an extent has: its file's version, partition values and deletes, and its range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ExtentId(pub [u8; 16]);
+
+impl ExtentId {
+    /// Takes the hash of the extent and that of its file. The name's first two bytes are the file's.
+    pub fn new(mut extent: [u8; 16], file: [u8; 16]) -> Self {
+        extent[..2].copy_from_slice(&file[..2]);
+        Self(extent)
+    }
+
+    pub(crate) fn file_hash(self) -> u64 {
+        u16::from_le_bytes([self.0[0], self.0[1]]).into()
+    }
+}
 
 /// The point at which a comparison such as `day >= DATE '2027-01-01'` changes its answer. Values are encoded so that they
 /// sort as their bytes do, and a comparison tells those below its threshold from the rest.
@@ -68,6 +83,8 @@ impl Validity {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Contents {
     pub key: ReuseKey,
+    /// The number of its shard, in the scan that made it.
+    pub shard: u8,
     /// There is at least one, and no two are equal.
     pub extents: Vec<ExtentId>,
     /// One for each of the subplan's thresholds.
@@ -92,6 +109,14 @@ impl Entry {
         Self { checksum: xxh3_64(&codec::encode(&contents)), contents }
     }
 
+    pub fn shard(&self) -> Shard {
+        Shard { key: self.contents.key, number: self.contents.shard }
+    }
+
+    pub(crate) fn outline(&self) -> Outline {
+        Outline { extents: self.contents.extents.clone(), checksum: self.checksum, entry_bytes: self.bytes() as u64 }
+    }
+
     fn is_intact(&self) -> bool {
         self.checksum == xxh3_64(&codec::encode(&self.contents))
     }
@@ -111,6 +136,7 @@ impl Entry {
 pub struct Lookup {
     /// Names the subplan and all that its rows depend on, but for its thresholds and the files of its main table.
     pub key: ReuseKey,
+    pub shards: Shards,
     pub thresholds: Vec<Threshold>,
     /// No two are equal.
     pub extents: Vec<ExtentId>,
@@ -125,6 +151,14 @@ pub struct Hit {
     pub positions: Vec<u32>,
 }
 
+/// An entry without its rows.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Outline {
+    extents: Vec<ExtentId>,
+    checksum: u64,
+    entry_bytes: u64,
+}
+
 /// A hit without its rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Coverage {
@@ -133,30 +167,54 @@ pub struct Coverage {
 }
 
 impl Lookup {
+    /// The shards that may have an entry for it.
+    pub fn shard_numbers(&self) -> Vec<u8> {
+        self.extents.iter().map(|&extent| self.shards.of(extent)).unique().collect()
+    }
+
+    pub(crate) fn with_extents(&self, extents: Vec<ExtentId>) -> Self {
+        Self { thresholds: self.thresholds.clone(), extents, ..*self }
+    }
+
     /// Checks entries that came from elsewhere, and returns those that are to be used.
     pub fn verify(&self, entries: Vec<Arc<Entry>>) -> Vec<Hit> {
         self.choose(entries.iter().filter(|entry| entry.is_intact()))
     }
 
-    /// Chooses entries that hold for these thresholds, and have only extents that are wanted. No two of them share an
-    /// extent. The larger are preferred, and the choice does not depend on the order of `entries`.
+    /// Chooses among the entries that hold for these thresholds.
     pub(crate) fn choose<'a>(&self, entries: impl Iterator<Item = &'a Arc<Entry>>) -> Vec<Hit> {
-        let mut entries = Vec::from_iter(entries.filter(|entry| self.accepts(&entry.contents)));
+        let entries = entries.filter(|entry| self.accepts(&entry.contents)).collect();
+        let chosen = self.disjoint(entries, |entry| (&entry.contents.extents, entry.checksum));
+        chosen.into_iter().map(|(entry, positions)| Hit { entry: entry.clone(), positions }).collect()
+    }
+
+    /// Makes the choice that a task would, from the outlines of entries that hold for these thresholds.
+    pub(crate) fn cover(&self, outlines: Vec<Outline>) -> Vec<Coverage> {
+        let chosen = self.disjoint(outlines, |outline| (&outline.extents, outline.checksum));
+        chosen.into_iter().map(|(Outline { entry_bytes, .. }, positions)| Coverage { positions, entry_bytes }).collect()
+    }
+
+    /// Chooses entries that have only extents that are wanted, and returns each with the positions of those. No two of them
+    /// share an extent. The larger are preferred, and the choice does not depend on the order of `entries`.
+    fn disjoint<T>(&self, mut entries: Vec<T>, describe: fn(&T) -> (&Vec<ExtentId>, u64)) -> Vec<(T, Vec<u32>)> {
         if entries.is_empty() {
             return Vec::new();
         }
-        entries.sort_unstable_by_key(|entry| (Reverse(entry.contents.extents.len()), entry.checksum));
+        entries.sort_unstable_by_key(|entry| {
+            let (extents, checksum) = describe(entry);
+            (Reverse(extents.len()), checksum)
+        });
         let mut wanted: HashMap<ExtentId, u32> = self.extents.iter().copied().zip(0..).collect();
-        let hit = |entry: &Arc<Entry>| {
-            let extents = &entry.contents.extents;
+        let take = |entry: T| {
+            let (extents, _) = describe(&entry);
             let positions = extents.iter().map(|extent| wanted.get(extent).copied()).collect::<Option<_>>()?;
             extents.iter().for_each(|extent| _ = wanted.remove(extent));
-            Some(Hit { entry: entry.clone(), positions })
+            Some((entry, positions))
         };
-        entries.into_iter().filter_map(hit).collect()
+        entries.into_iter().filter_map(take).collect()
     }
 
-    fn accepts(&self, Contents { key, validity, .. }: &Contents) -> bool {
+    pub(crate) fn accepts(&self, Contents { key, validity, .. }: &Contents) -> bool {
         let holds = || validity.iter().zip(&self.thresholds).all(|(validity, threshold)| validity.contains(threshold));
         *key == self.key && validity.len() == self.thresholds.len() && (holds() || is_left_out("thresholds"))
     }
@@ -172,11 +230,17 @@ pub(crate) mod tests {
 
     pub fn entry(extents: &[u8], bytes: usize, work: u64) -> Entry {
         let (key, extents, blocks) = (ReuseKey([1; 32]), ids(extents), vec![(1, vec![0; bytes].into())]);
-        Entry::seal(Contents { key, extents, validity: vec![], blocks, scanned_bytes: 0, work })
+        Entry::seal(Contents { key, shard: 0, extents, validity: vec![], blocks, scanned_bytes: 0, work })
     }
 
     pub fn lookup(extents: &[u8]) -> Lookup {
-        Lookup { key: ReuseKey([1; 32]), thresholds: vec![], extents: ids(extents), work: 0 }
+        Lookup {
+            key: ReuseKey([1; 32]),
+            shards: Shards::for_rows(0),
+            thresholds: vec![],
+            extents: ids(extents),
+            work: 0,
+        }
     }
 
     #[test]

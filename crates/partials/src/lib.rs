@@ -4,22 +4,26 @@
 //! is never invalidated: a query may use it if it has the same subplan and reads all of those extents. A missing, late or
 //! damaged entry is only a miss.
 //!
-//! All entries of one subplan live in the [`Cache`]s of two workers, its [`Homes`]. So one request finds them, wherever the
-//! tasks run. The crate knows nothing of plans, files or rows, which come to it as hashes and bytes.
+//! The entries of one [`Shard`] of a subplan live in the [`Cache`]s of two workers, its [`Homes`]. So one request finds them,
+//! wherever the tasks run. The crate knows nothing of plans, files or rows, which come to it as hashes and bytes.
 
 mod cache;
 mod client;
 mod entry;
 mod homes;
+mod request;
+mod shard;
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 
 pub use cache::Cache;
-pub use client::{Client, Request, members_path, path};
+pub use client::{Client, path};
 pub use entry::{Contents, Coverage, Entry, ExtentId, Hit, Lookup, MOST_ENTRY_BYTES, Threshold, Validity};
-pub use homes::{Homes, Member};
+pub use homes::Homes;
+pub use request::{MOST_FOUND_BYTES, Request, within};
+pub use shard::{Shard, Shards};
 
 /// The place where tasks find and keep entries.
 #[async_trait]

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
-use holdfast_partials::{ExtentId, Lookup, Threshold, Validity};
+use holdfast_partials::{ExtentId, Lookup, Shards, Threshold, Validity};
 use holdfast_protocol::sabotage::is_left_out;
 use holdfast_protocol::{ReuseKey, codec};
 use holdfast_tables::file::{DataFile, DeleteKind, DeleteList, Deletes, Format};
@@ -27,6 +27,7 @@ pub struct Reusable {
     pub top: NodeIndex,
     pub scan: NodeIndex,
     pub key: ReuseKey,
+    pub shards: Shards,
     /// The schema of the top's rows.
     pub schema: EncodedSchema,
     /// The comparisons in the scan's filters whose constants are not in the key.
@@ -73,6 +74,7 @@ impl Reusable {
     pub fn lookup(&self, splits: &[Split]) -> Lookup {
         Lookup {
             key: self.key,
+            shards: self.shards,
             thresholds: self.comparisons.iter().map(|comparison| comparison.threshold.clone()).collect(),
             extents: extent_ids(splits),
             work: splits.iter().flat_map(work_of_extents).fold(0, u64::saturating_add),
@@ -105,7 +107,7 @@ pub fn extent_ids(splits: &[Split]) -> Vec<ExtentId> {
             while !taken.insert(id) {
                 id = hash(&id);
             }
-            ids.push(ExtentId(id));
+            ids.push(ExtentId::new(id, file));
         }
     }
     ids

@@ -4,6 +4,7 @@
 //! opaque bytes.
 
 pub mod codec;
+mod directory;
 mod division;
 mod error;
 mod health;
@@ -27,6 +28,7 @@ mod size;
 mod stage;
 mod standing;
 
+pub use directory::{CoordinatorList, Frame, Home, HomesChange};
 pub use division::{Division, Piece};
 pub use error::{ErrorCode, QueryError};
 pub use health::{Examination, Findings, LinkRates, Measurements, Reading, Sickness, Symptom, Transfer};
@@ -40,7 +42,7 @@ pub use log::{
     QueryLog, Record, Release, Reprieve, Segment, Usage, Waited,
 };
 pub use message::{
-    Envelope, Failure, Hold, Holder, Holding, Launch, Load, Miss, MissReason, OutputLocation, Risk, Saving,
+    Envelope, Failure, Hold, Holder, Holding, Launch, Load, Miss, MissReason, OutputLocation, Rest, Risk, Saving,
     ShuffleLocations, ToCoordinator, ToWorker, WorkerInfo,
 };
 pub use optimization::{Optimization, OptimizationCounts, OptimizationScope, Optimizations};

@@ -55,6 +55,16 @@ pub struct Load {
     pub unsaved_bytes: u64,
     /// Bytes uploaded by drains and write-behind since the worker started.
     pub saved_bytes: u64,
+    pub rest: Option<Rest>,
+}
+
+/// A worker's word that it has nothing of the coordinator's queries, and that its next heartbeat may take longer.
+/// Any message to it but a heartbeat ends the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rest {
+    pub ms: u32,
+    /// How many of the session's messages it has had.
+    pub received: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -212,6 +222,8 @@ pub enum ToWorker {
     Heartbeat {
         upload_bytes_per_s: u64,
         risk: Risk,
+        /// How many take tasks. The more there are, the longer an idle one may rest.
+        workers: u32,
     },
     Examine(Examination),
     /// The store has lost this saved output, and nothing can stand in for it. Answered like `Save`.

@@ -22,6 +22,10 @@ impl Session {
         Self { id, sent: 0, received: 0 }
     }
 
+    pub fn received(&self) -> u64 {
+        self.received
+    }
+
     pub fn wrap<M>(&mut self, message: M) -> Envelope<M> {
         self.sent += 1;
         Envelope { session: self.id, sequence: self.sent - 1, message }

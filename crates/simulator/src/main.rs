@@ -113,6 +113,9 @@ struct Setup {
     /// Shuffles are merged on fleets of any size. See journal/merged-shuffles.md.
     #[arg(long)]
     merging: bool,
+    /// Idle workers rest on fleets of any size. See journal/idle-workers.md.
+    #[arg(long)]
+    resting: bool,
     /// Limits the queries that run at once, and their execution time.
     #[arg(long, value_name = "N")]
     queries_at_once: Option<u32>,
@@ -136,6 +139,7 @@ impl Setup {
             slow,
             strained,
             merging,
+            resting,
             queries_at_once,
         } = self;
         fuzz::Options {
@@ -154,6 +158,7 @@ impl Setup {
             slow,
             strained,
             merging,
+            resting,
             queries_at_once,
             trace,
         }

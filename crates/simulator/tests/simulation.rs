@@ -119,6 +119,13 @@ fn the_promises_hold_when_queries_keep_to_zones() {
 }
 
 #[test]
+fn the_promises_hold_when_idle_workers_rest() {
+    for mix in [Mix::Scattered, Mix::Coinciding, Mix::Sick] {
+        assert_eq!(fuzz::run_seeds(0..500, Options { mix, resting: true, ..Options::default() }).violations, []);
+    }
+}
+
+#[test]
 fn the_promises_hold_when_shuffles_are_merged() {
     for (mix, zones) in [(Mix::Scattered, false), (Mix::Scattered, true), (Mix::Coinciding, false), (Mix::Sick, false)]
     {

@@ -1,18 +1,21 @@
 //! Learns of every coordinator from any of them, and keeps a link to each.
+//!
+//! Coordinators push their lists over the links. A worker asks for one only while no link brings a list that can be trusted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use holdfast_protocol::WorkerInfo;
 use reqwest::{Client, Url};
 use serde::Deserialize;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::credentials::Coordinators;
+use crate::directory::Directory;
 use crate::link::{Dialler, LinkEvent};
 use crate::pairing::Pairing;
 
@@ -56,10 +59,10 @@ impl Discovery {
         join: &[Url],
         events: mpsc::Sender<LinkEvent>,
         listed: Coordinators,
+        directory: Arc<Directory>,
     ) -> Self {
         let turn = me.id.number() as usize;
-        let dialler =
-            Dialler { me, client, pairing, events, broken: Arc::new(Notify::new()), is_under_rules: Arc::default() };
+        let dialler = Dialler { me, client, pairing, events, directory, is_under_rules: Arc::default() };
         let join = join.iter().map(|url| url.origin().ascii_serialization()).collect();
         listed.lock().clone_from(&join);
         Self { dialler, join, known: BTreeMap::new(), listed, turn, failing: false }
@@ -72,10 +75,20 @@ impl Discovery {
     /// Never returns.
     pub async fn run(mut self) {
         loop {
-            let answered = self.ask_next().await;
-            sleep(ASK_AT_MOST_EVERY).await;
-            if answered {
-                let _ = timeout(ASK_EVERY - ASK_AT_MOST_EVERY, self.dialler.broken.notified()).await;
+            self.dialler.directory.choose_homes(Instant::now());
+            let is_listed = match self.dialler.directory.coordinators(Instant::now()) {
+                Some(urls) => {
+                    self.follow(&urls);
+                    true
+                }
+                None => {
+                    let answered = self.ask_next().await;
+                    sleep(ASK_AT_MOST_EVERY).await;
+                    answered
+                }
+            };
+            if is_listed {
+                let _ = timeout(ASK_EVERY - ASK_AT_MOST_EVERY, self.dialler.directory.changed.notified()).await;
             }
         }
     }
@@ -89,8 +102,9 @@ impl Discovery {
         match self.ask(address).await {
             Ok(listing) => {
                 self.failing = false;
-                self.follow(&listing);
-                !listing.coordinators.is_empty()
+                let urls = BTreeSet::from_iter(listing.coordinators.into_iter().map(|listed| listed.url));
+                self.follow(&urls);
+                !urls.is_empty()
             }
             Err(error) => {
                 if self.known.is_empty() && !std::mem::replace(&mut self.failing, true) {
@@ -106,12 +120,12 @@ impl Discovery {
         request.send().await?.error_for_status()?.json().await
     }
 
-    fn follow(&mut self, listing: &Listing) {
+    fn follow(&mut self, urls: &BTreeSet<String>) {
         self.known.retain(|_, known| !known.dialling.is_finished());
         for (url, known) in &self.known {
-            known.listed.store(listing.coordinators.iter().any(|listed| listed.url == *url), Relaxed);
+            known.listed.store(urls.contains(url), Relaxed);
         }
-        for Listed { url } in &listing.coordinators {
+        for url in urls {
             self.known.entry(url.clone()).or_insert_with(|| {
                 let listed = Arc::new(AtomicBool::new(true));
                 Known { dialling: tokio::spawn(self.dialler.clone().keep_linked(url.clone(), listed.clone())), listed }

@@ -235,7 +235,7 @@ impl Driver {
         if let Some(measurements) = self.health.take_measurements() {
             self.machine.handle_measured(self.clock.now(), measurements);
         }
-        self.health.handle_tick(self.queries.longest_standstill());
+        self.health.handle_tick(self.queries.longest_standstill(), self.machine.fleet_size());
         let running = self.queries.running();
         self.guard.set_busy(running > 0);
         self.metrics.running.set(running as i64);

@@ -11,6 +11,7 @@ mod compute;
 mod crash;
 mod credentials;
 mod data_dir;
+mod directory;
 mod discovery;
 mod driver;
 mod failure;
@@ -87,9 +88,10 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let store = settings.node.secret().is_none().then(|| holdfast_store::open(&settings.store)).transpose()?;
     holdfast_tables::file::locate_store(holdfast_store::Address::parse(&settings.store)?);
     let vendor = Arc::new(CoordinatorVendor { client: listener.client(), coordinators: coordinators.clone(), store });
+    let pushed = Arc::new(directory::Directory::new(settings.machine()));
     let partials_bytes = Budget::new(&settings).partials_bytes;
     let partials =
-        Arc::new(KeptPartials::new(id, partials_bytes, listener.client(), sending.clone(), coordinators.clone()));
+        Arc::new(KeptPartials::new(id, partials_bytes, listener.client(), sending.clone(), pushed.homes.subscribe()));
     let _keeping = AbortOnDropHandle::new(tokio::spawn(partials.clone().run()));
     let runner = Arc::new(Runner::new(id, &settings, &data_dir, &listener, sending.clone(), vendor, partials.clone())?);
     let metrics = Arc::new(Metrics::new(runner.clone()));
@@ -105,7 +107,8 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let (link_sender, link_events) = mpsc::channel(LINK_EVENTS);
     let pairing = Pairing::new(runner.store.store.clone());
     let adopted = pairing.adopted.clone();
-    let discovery = Discovery::new(info.clone(), listener.client(), pairing, &settings.join, link_sender, coordinators);
+    let discovery =
+        Discovery::new(info.clone(), listener.client(), pairing, &settings.join, link_sender, coordinators, pushed);
     let link_probe = health::LinkProbe::new(listener.client(), sending.clone(), runner.fetcher.receiving.clone());
     let router = notice_routes
         .merge(link_probe.routes())

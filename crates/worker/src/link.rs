@@ -8,9 +8,10 @@ use std::time::Instant;
 use holdfast_net::{Link, LinkError, LinkReceiver};
 use holdfast_protocol::{Envelope, NodeId, Sickness, Symptom, ToCoordinator, ToWorker, WorkerInfo};
 use holdfast_retry::Backoff;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::directory::Directory;
 use crate::pairing::{Pairing, PairingError};
 
 /// A coordinator that is this far behind loses its link, and catches up through a new session.
@@ -67,8 +68,7 @@ pub struct Dialler {
     pub client: reqwest::Client,
     pub pairing: Pairing,
     pub events: mpsc::Sender<LinkEvent>,
-    /// Told whenever a link breaks, since the coordinator may have a successor.
-    pub broken: Arc<Notify>,
+    pub directory: Arc<Directory>,
     /// Whether any coordinator so far has had access rules.
     pub is_under_rules: Arc<AtomicBool>,
 }
@@ -81,7 +81,6 @@ impl Dialler {
                 Ok(link) => {
                     let since = Instant::now();
                     self.carry(link).await;
-                    self.broken.notify_one();
                     if since.elapsed() > REDIAL.longest() {
                         pauses = REDIAL.pauses();
                     }
@@ -129,16 +128,20 @@ impl Dialler {
         tracing::info!(%coordinator, session, "linked");
         let outcome = tokio::select! {
             outcome = sender.send_all(&mut queued) => outcome,
-            outcome = self.receive(coordinator, receiver) => outcome,
+            outcome = self.receive(coordinator, session, receiver) => outcome,
             () = cut.cancelled() => Ok(()),
         };
         tracing::info!(%coordinator, session, error = outcome.err().map(tracing::field::display), "the link ended");
         cut.cancel();
+        self.directory.handle_closed(session);
         let _ = self.events.send(LinkEvent::Disconnected { coordinator, session }).await;
     }
 
-    async fn receive(&self, coordinator: NodeId, mut receiver: LinkReceiver) -> Result<(), LinkError> {
-        while let Some(envelope) = receiver.recv().await? {
+    async fn receive(&self, coordinator: NodeId, session: u64, mut receiver: LinkReceiver) -> Result<(), LinkError> {
+        while let Some(frame) = receiver.recv().await? {
+            let Some(envelope) = self.directory.handle_frame(Instant::now(), session, frame).map(Box::new) else {
+                continue;
+            };
             // A driver that has stopped listening may still have a goodbye on its way out.
             let _ = self.events.send(LinkEvent::Message { coordinator, envelope }).await;
         }

@@ -21,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::allowance::Allowance;
 use crate::attempt::{Finished, Job, Runner};
 use crate::compute::{Computation, STACK_BYTES};
+use crate::health::Standstill;
 use crate::memory::TaskPool;
 
 /// What an attempt is taken to hold besides its footprint: the bytes that other threads have fetched for it.
@@ -406,17 +407,19 @@ impl Queries {
         self.leaked_bytes > self.runner.memory.limit_bytes() / 3
     }
 
-    /// The longest that any attempt has now gone without computing.
-    pub fn longest_standstill(&mut self) -> Duration {
-        let now = Instant::now();
-        let standstill = |running: &mut Running| {
-            let cpu_us = running.computation.ticket().cpu_us();
-            if cpu_us > running.progress.0 || running.allowance.is_paused() {
-                running.progress = (cpu_us, now);
+    pub fn longest_standstill(&mut self) -> Standstill {
+        let (now, mut longest) = (Instant::now(), Standstill::default());
+        for running in self.queries.values_mut().flat_map(|query| query.running.values_mut()) {
+            let ticket = running.computation.ticket();
+            if ticket.cpu_us() > running.progress.0 || running.allowance.is_paused() {
+                running.progress = (ticket.cpu_us(), now);
             }
-            now - running.progress.1
-        };
-        self.queries.values_mut().flat_map(|query| query.running.values_mut()).map(standstill).max().unwrap_or_default()
+            longest.of_any = longest.of_any.max(now - running.progress.1);
+            if ticket.is_awaiting_store() {
+                longest.on_store = longest.on_store.max(now - running.progress.1);
+            }
+        }
+        longest
     }
 
     /// Whether other queries hold so much of the memory that this one might fit without them.

@@ -6,24 +6,29 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use holdfast_protocol::{Envelope, ShuffleLocations, ToWorker, codec};
+use holdfast_protocol::{Envelope, Frame, ShuffleLocations, ToWorker, codec};
 
-pub(super) struct Outgoing {
-    envelope: Envelope<ToWorker>,
-    /// The encoding of its shuffle locations, if they are shared.
-    locations: Option<Bytes>,
+#[expect(clippy::large_enum_variant, reason = "most frames are messages")]
+pub(super) enum Outgoing {
+    /// With the encoding of its shuffle locations, if they are shared.
+    Message(Envelope<ToWorker>, Option<Bytes>),
+    Encoded(Bytes),
 }
 
 impl Outgoing {
-    /// Together the parts are the envelope's encoding, since the shuffle locations come last in it.
-    pub fn encode(mut self) -> [Bytes; 2] {
-        let (Some(shared), ToWorker::Locations { locations, .. }) = (self.locations, &mut self.envelope.message) else {
-            return [codec::encode(&self.envelope), Bytes::new()];
+    /// Together the parts are the frame's encoding, since the shuffle locations come last in it.
+    pub fn encode(self) -> [Bytes; 2] {
+        let (mut envelope, shared) = match self {
+            Self::Message(envelope, shared) => (envelope, shared),
+            Self::Encoded(frame) => return [frame, Bytes::new()],
+        };
+        let (Some(shared), ToWorker::Locations { locations, .. }) = (shared, &mut envelope.message) else {
+            return [codec::encode(&Frame::Message(envelope)), Bytes::new()];
         };
         *locations =
             Arc::new(ShuffleLocations { holders: Vec::new(), outputs: Vec::new(), pieces: Vec::new(), ..**locations });
         let stand_in_bytes = locations.encode().len();
-        let whole = codec::encode(&self.envelope);
+        let whole = codec::encode(&Frame::Message(envelope));
         [whole.slice(..whole.len() - stand_in_bytes), shared]
     }
 }
@@ -37,7 +42,7 @@ impl SharedEncodings {
             ToWorker::Locations { locations, .. } if locations.is_long() => Some(self.of(locations)),
             _ => None,
         };
-        Outgoing { envelope, locations }
+        Outgoing::Message(envelope, locations)
     }
 
     fn of(&mut self, locations: &Arc<ShuffleLocations>) -> Bytes {
@@ -74,7 +79,7 @@ mod tests {
                 ToWorker::Locations { query: "q".parse().unwrap(), epoch: Epoch::FIRST, locations: locations.clone() };
             let envelope = Envelope { session: 1, sequence, message };
             let parts = encodings.prepare(envelope.clone()).encode();
-            assert_eq!(parts.concat(), codec::encode(&envelope));
+            assert_eq!(parts.concat(), codec::encode(&Frame::Message(envelope)));
             assert!(parts[0].len() < 32);
             parts
         });

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use futures::FutureExt;
 use holdfast_net::{Link, LinkError, LinkReceiver};
 use holdfast_protocol::{Envelope, NodeId, ToCoordinator, ToWorker};
 use tokio::sync::{mpsc, oneshot};
@@ -51,7 +52,7 @@ impl Driver {
         let Ok(Ok(Some(hello))) = hello else { return };
         let session = hello.session;
         let (messages, mut waiting) = mpsc::channel(OUTBOX_MESSAGES);
-        let (open, closed) = oneshot::channel();
+        let ((open, closed), news) = (oneshot::channel(), messages.clone());
         self.post(Event::Connected { worker, session, outbox: Outbox { messages, _open: open } }).await;
         self.post(Event::Message { worker, envelope: hello }).await;
         tracing::debug!(%worker, session, "link opened");
@@ -65,6 +66,7 @@ impl Driver {
             outcome = self.relay(worker, &mut receiver) => tracing::debug!(%worker, session, ?outcome, "link lost"),
             _ = closed => tracing::debug!(%worker, session, "link closed"),
             () = write => {}
+            () = self.directory.push(|frame| news.send(Outgoing::Encoded(frame)).map(drop)) => {}
         }
         self.post(Event::Disconnected { worker, session }).await;
     }

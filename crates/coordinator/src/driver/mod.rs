@@ -38,6 +38,7 @@ pub use search::StoreSearch;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, timeout};
 
+use crate::directory::Directory;
 use crate::live_memory::Room;
 
 /// Senders wait when it is full, which in the end slows the workers' reports.
@@ -80,6 +81,8 @@ enum Event {
 #[derive(Clone)]
 pub struct Driver {
     inbox: mpsc::Sender<Event>,
+    /// What its links are told besides the scheduler's messages.
+    pub directory: Directory,
 }
 
 /// The task itself, not yet running.
@@ -98,7 +101,7 @@ impl Driver {
     pub fn new(scheduler: Scheduler, clock: Clock) -> (Self, Engine) {
         let (sender, inbox) = mpsc::channel(INBOX_EVENTS);
         (
-            Self { inbox: sender },
+            Self { inbox: sender, directory: Directory::default() },
             Engine { scheduler, inbox, links: Links::default(), rooms: HashMap::new(), clock, listed_fleet: None },
         )
     }

@@ -80,7 +80,7 @@ pub async fn turned_away(State(service): Service, _: Peer, JsonBody((worker, why
     service.queries.note_turned_away(worker, why);
 }
 
-/// Those that a worker should dial, and that a client may move to.
+/// Those that a worker without a link should dial, and that a client may move to.
 pub async fn coordinators(State(service): Service, _: UserOrPeer) -> Json<Value> {
     let members = service.node.membership.members().into_iter().filter(|member| member.state != NodeState::Gone);
     let coordinators: Vec<Value> = members.map(|member| json!({ "id": member.id, "url": member.url })).collect();
@@ -95,10 +95,6 @@ pub async fn some_workers(State(service): Service, _: Peer) -> Json<Vec<Arc<str>
         active.map(|worker| worker.info.url).choose_multiple(&mut rand::rng(), HOW_MANY)
     });
     Json(urls.await)
-}
-
-pub async fn homes_of_partials(State(service): Service, _: Peer) -> bytes::Bytes {
-    holdfast_protocol::codec::encode(&service.node.partials.homes())
 }
 
 pub async fn metrics(State(service): Service, user: User) -> Result<Response, ApiError> {

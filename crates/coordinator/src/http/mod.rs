@@ -44,7 +44,6 @@ pub fn router(service: Arc<QueryService>) -> Router {
         .route("/v1/coordinators", get(cluster::coordinators))
         .route_layer(from_fn_with_state(service.clone(), only_if_meant))
         .route("/internal/some-workers", get(cluster::some_workers))
-        .route(&holdfast_partials::members_path(), get(cluster::homes_of_partials))
         .route("/internal/turned-away", post(cluster::turned_away))
         .route("/metrics", get(cluster::metrics))
         .route(LINK_PATH, get(cluster::link))

@@ -9,7 +9,7 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use holdfast_partials::{ExtentId, Validity};
+use holdfast_partials::{ExtentId, Shards, Validity};
 use holdfast_plan::reuse::{LEAST_WORK, Reusable, work_of_extents};
 use holdfast_plan::split::Split;
 use holdfast_scan::{ExtentFacts, ScanEvent};
@@ -27,6 +27,7 @@ const WORK_PER_ROW: u64 = 512;
 
 /// Some extents that were read one after the other. Work is counted in rows.
 pub struct Group {
+    pub shard: u8,
     pub extents: Vec<ExtentId>,
     pub validity: Vec<Validity>,
     pub scanned_bytes: u64,
@@ -36,6 +37,7 @@ pub struct Group {
 }
 
 pub struct Groups {
+    shards: Shards,
     events: BoxStream<'static, Result<ScanEvent>>,
     /// For each extent that has yet to begin: its name, its work, and whether it is in a file.
     coming: std::vec::IntoIter<(ExtentId, u64, bool)>,
@@ -59,6 +61,7 @@ impl Groups {
         let coming = Vec::from_iter(ids.into_iter().zip(extents).map(|(id, (work, is_stored))| (id, work, is_stored)));
         let work = coming.iter().map(|(_, work, _)| *work).fold(0, u64::saturating_add);
         Self {
+            shards: reusable.shards,
             events: stream::empty().boxed(),
             coming: coming.into_iter(),
             work_left: work,
@@ -102,7 +105,15 @@ impl Groups {
 
     fn begin(&mut self, ExtentFacts { validity, scanned_bytes, pruned_rows }: ExtentFacts) {
         let (id, work, is_stored) = self.coming.next().expect("a scan has only the extents of its splits");
-        let extent = Group { extents: vec![id], validity, scanned_bytes, work, pruned_rows, is_stored };
+        let extent = Group {
+            shard: self.shards.of(id),
+            extents: vec![id],
+            validity,
+            scanned_bytes,
+            work,
+            pruned_rows,
+            is_stored,
+        };
         if self.current.as_ref().is_some_and(|group| self.ends_before(group, &extent)) {
             (self.next, self.is_complete) = (Some(extent), true);
         } else if let Some(group) = &mut self.current {

@@ -48,7 +48,7 @@ impl Recorder {
 
     /// `None` if the entry would not be worth its size.
     pub fn into_entry(self, key: ReuseKey, group: Group) -> Result<Option<Entry>> {
-        let Group { extents, validity, scanned_bytes, work, pruned_rows, .. } = group;
+        let Group { shard, extents, validity, scanned_bytes, work, pruned_rows, .. } = group;
         let pays = work >= (LEAST_WORK / 2).max(self.rows.saturating_mul(LEAST_WORK_PER_ROW));
         let Some(mut staging) = self.staging.filter(|_| pays) else { return Ok(None) };
         let mut blocks = Vec::new();
@@ -57,7 +57,7 @@ impl Recorder {
             Result::<()>::Ok(())
         })?;
         let done = work.saturating_sub(pruned_rows);
-        let entry = Entry::seal(Contents { key, extents, validity, blocks, scanned_bytes, work: done });
+        let entry = Entry::seal(Contents { key, shard, extents, validity, blocks, scanned_bytes, work: done });
         Ok((entry.bytes() as u64 <= work.min(MOST_ENTRY_BYTES as u64)).then_some(entry))
     }
 }

@@ -21,6 +21,7 @@ use std::sync::LazyLock;
 
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::utils::{Guarantee, LiteralGuarantee};
+use holdfast_partials::Shards;
 use holdfast_plan::files::Files;
 use holdfast_plan::graph::{Graph, Kind, NodeIndex, Scan, Shrink};
 use holdfast_plan::reuse::{LEAST_WORK, Reusable, work_of_extents};
@@ -73,6 +74,7 @@ pub fn find(graph: &Graph, scope: &[u8]) -> Vec<Reusable> {
             top,
             scan: index,
             key,
+            shards: Shards::for_rows(scan.files.rows()),
             schema: graph.nodes[top].schema.clone(),
             comparisons,
             groups,

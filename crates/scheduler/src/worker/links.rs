@@ -1,9 +1,12 @@
 //! The worker's sessions with the coordinators, and what it tells each about its load.
+//!
+//! On a large fleet a worker *rests* towards each coordinator of whose queries it has nothing: it leaves out the heartbeats
+//! that would say nothing new. `owner/fleet/pulse.rs` has the coordinator's side.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_protocol::{Envelope, Load, NodeId, Risk, ToCoordinator, ToWorker};
+use holdfast_protocol::{Envelope, Load, NodeId, Rest, Risk, ToCoordinator, ToWorker};
 
 use super::{Action, Worker};
 use crate::Time;
@@ -16,7 +19,10 @@ pub(super) struct Link {
     last_heard: Time,
     last_beat: Time,
     told: Load,
+    /// The rest that the last heartbeat announced, unless an order has ended it. Otherwise zero.
+    rest: Duration,
     risk: Risk,
+    workers: u32,
 }
 
 impl Worker {
@@ -30,7 +36,9 @@ impl Worker {
             last_heard: now,
             last_beat: now,
             told: Load::default(),
+            rest: Duration::ZERO,
             risk: UNKNOWN_RISK,
+            workers: 0,
         };
         self.links.insert(coordinator, link);
         self.send(coordinator, ToCoordinator::Hello(self.info.clone()));
@@ -51,6 +59,9 @@ impl Worker {
         match link.session.unwrap(envelope) {
             Received::Next(message) => {
                 link.last_heard = now;
+                if !matches!(message, ToWorker::Heartbeat { .. }) {
+                    link.rest = Duration::ZERO;
+                }
                 self.obey(coordinator, message);
             }
             Received::Stale => {}
@@ -73,8 +84,13 @@ impl Worker {
         self.links.get(&coordinator).map(|link| self.now - link.last_heard)
     }
 
-    pub(super) fn note_risk(&mut self, coordinator: NodeId, risk: Risk) {
-        self.links.entry(coordinator).and_modify(|link| link.risk = risk);
+    pub(super) fn note_fleet(&mut self, coordinator: NodeId, risk: Risk, workers: u32) {
+        self.links.entry(coordinator).and_modify(|link| (link.risk, link.workers) = (risk, workers));
+    }
+
+    /// The most workers that any coordinator has.
+    pub fn fleet_size(&self) -> u32 {
+        self.links.values().map(|link| link.workers).max().unwrap_or(0)
     }
 
     /// What each coordinator thinks. To be cut off from them all is a bad sign in itself.
@@ -99,8 +115,9 @@ impl Worker {
         }
     }
 
+    /// For a link that rests, a look for news stands in for the heartbeat.
     pub(super) fn oldest_beat(&self) -> Option<Time> {
-        self.links.values().map(|link| link.last_beat).min()
+        self.links.values().map(|link| if link.rest.is_zero() { link.last_beat } else { self.looked }).min()
     }
 
     /// A heartbeat goes early to a coordinator that would otherwise take an idle worker for a busy one.
@@ -111,6 +128,12 @@ impl Worker {
                 owned.entry(local.owner).or_default()[job.priority.lane as usize] += 1;
                 all[job.priority.lane as usize] += 1;
             }
+        }
+        let watchers = self.watchers();
+        // Not at each tick, or every short task would be news for all the other coordinators.
+        let looks = self.now - self.looked >= self.settings.heartbeat;
+        if looks {
+            self.looked = self.now;
         }
         let total = |lanes: [u32; 3]| lanes.iter().sum::<u32>();
         for coordinator in self.coordinators() {
@@ -124,14 +147,31 @@ impl Worker {
                 notice_source_fails: self.notice_source_fails,
                 unsaved_bytes: self.saver.unsaved_bytes(),
                 saved_bytes: self.saver.saved_bytes(),
+                rest: None,
             };
             let link = self.links.get_mut(&coordinator).expect("just listed");
             let has_news = load.warming != link.told.warming
                 || (total(load.others) < total(link.told.others) && total(all) < self.info.slots);
-            if has_news || self.now - link.last_beat >= self.settings.heartbeat {
+            let (waited, may_rest) = (self.now - link.last_beat, !watchers.contains(&coordinator));
+            let is_due = match link.rest {
+                Duration::ZERO => waited >= self.settings.heartbeat,
+                rest => looks && (load != link.told || !may_rest || waited + self.settings.heartbeat > rest),
+            };
+            if has_news || is_due {
+                link.rest = if may_rest { self.settings.rest_among(link.workers) } else { Duration::ZERO };
                 (link.last_beat, link.told) = (self.now, load);
-                self.send(coordinator, ToCoordinator::Heartbeat(load));
+                let rest = Rest { ms: link.rest.as_millis() as u32, received: link.session.received() };
+                self.send(coordinator, ToCoordinator::Heartbeat(Load { rest: (rest.ms > 0).then_some(rest), ..load }));
             }
         }
+    }
+
+    /// The coordinators that must learn soon if this worker is lost.
+    fn watchers(&self) -> BTreeSet<NodeId> {
+        if self.drain.is_some() {
+            return self.links.keys().copied().collect();
+        }
+        let in_use = self.queries.values().filter(|local| local.orphaned_since.is_none() || !local.is_empty());
+        in_use.map(|local| local.owner).collect()
     }
 }

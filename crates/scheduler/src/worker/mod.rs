@@ -66,6 +66,8 @@ pub struct Worker {
     warned: bool,
     notice_source_fails: bool,
     ticked: Time,
+    /// When it last looked for news for the coordinators to which it rests.
+    looked: Time,
     swept: Time,
     actions: Vec<Action>,
     counters: Counters,
@@ -94,6 +96,7 @@ impl Worker {
             warned: false,
             notice_source_fails: false,
             ticked: now,
+            looked: now,
             swept: now,
             actions: Vec::new(),
             counters: Counters::default(),

@@ -11,9 +11,9 @@ impl Worker {
         match message {
             ToWorker::Welcome { expelled: false } => {}
             ToWorker::Welcome { expelled: true } => self.drop_queries_of(from),
-            ToWorker::Heartbeat { upload_bytes_per_s, risk } => {
+            ToWorker::Heartbeat { upload_bytes_per_s, risk, workers } => {
                 self.saver.set_rate(upload_bytes_per_s);
-                self.note_risk(from, risk);
+                self.note_fleet(from, risk, workers);
             }
             ToWorker::Examine(examination) => self.examine(from, examination),
             ToWorker::AskInventory { round, queries } => self.send_inventory(from, round, queries),

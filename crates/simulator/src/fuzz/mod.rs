@@ -64,6 +64,8 @@ pub struct Options {
     pub late_readers: bool,
     /// Shuffles are merged on fleets of any size.
     pub merging: bool,
+    /// Idle workers rest on fleets of any size.
+    pub resting: bool,
     /// Makes each of the pools a zone.
     pub zones: bool,
     /// Makes every query a write, and lays faults in wait for the steps of its commit.
@@ -140,6 +142,7 @@ fn settings(
         unread_bytes,
         zones,
         merging,
+        resting,
         writes,
         restores,
         queries_at_once,
@@ -173,6 +176,9 @@ fn settings(
     settings.worker.write_behind_after = random.seconds(0.1..5.0);
     settings.worker.unsaved_cap_bytes = random.one_of([4 << 20, 1 << 30]);
     (settings.owner.sabotage, settings.worker.sabotage) = (sabotage, sabotage);
+    if resting {
+        settings.worker.idle_beats_per_s = 1;
+    }
     if merging {
         settings.owner.merge_above_holders = 1;
     }

@@ -3,6 +3,7 @@
 
 mod link;
 mod probes;
+mod stalls;
 mod tables;
 
 use std::sync::Arc;
@@ -12,6 +13,8 @@ use holdfast_protocol::{Examination, Findings, Measurements, NodeId};
 use holdfast_shuffle::Fetcher;
 pub use link::LinkProbe;
 pub use probes::Probes;
+pub use stalls::Standstill;
+use stalls::StoreProbes;
 use tokio::task::JoinSet;
 
 use crate::compute::Pace;
@@ -36,6 +39,7 @@ pub struct Health {
     under_way: JoinSet<Option<Report>>,
     disk_due: Instant,
     store_due: Instant,
+    store_probes: StoreProbes,
 }
 
 impl Health {
@@ -51,22 +55,29 @@ impl Health {
             under_way: JoinSet::new(),
             disk_due: now,
             store_due: now,
+            store_probes: StoreProbes::default(),
         }
     }
 
-    /// `standstill` is that of the attempt which has gone longest without computing.
-    pub fn handle_tick(&mut self, standstill: Duration) {
+    /// `workers` is the size of the fleet.
+    pub fn handle_tick(&mut self, standstill: Standstill, workers: u32) {
         let (now, unwell) = (Instant::now(), |_| Report::Unwell);
-        let has_stalled = now >= self.store_due && standstill >= STALL;
+        let has_stalled = now >= self.store_due && standstill.of_any >= STALL;
+        let awaits_store = standstill.on_store >= STALL;
         if now >= self.disk_due || has_stalled {
             self.disk_due = now + CHECK_EVERY;
+            if !awaits_store {
+                self.store_probes.note_calm();
+            }
             let probes = self.probes.clone();
             self.under_way.spawn(async move { probes.disk().await.map(unwell) });
         }
         if has_stalled {
             self.store_due = now + CHECK_EVERY;
-            let probes = self.probes.clone();
-            self.under_way.spawn(async move { probes.store().await.map(unwell) });
+            if rand::random_bool(self.store_probes.chance(awaits_store, workers)) {
+                let probes = self.probes.clone();
+                self.under_way.spawn(async move { probes.store().await.map(unwell) });
+            }
         }
     }
 

@@ -4,6 +4,7 @@
 //! whatever the worker had.
 
 mod health;
+mod pulse;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use holdfast_protocol::{
     AttemptId, Envelope, Epoch, Holding, Lane, Load, NodeId, QueryId, Risk, ToCoordinator, ToWorker, WorkerInfo,
 };
 
+use self::pulse::Pulse;
 use super::health::{Health, Medians};
 use super::placement::{Occupancy, Placement};
 use super::{Action, NodeState, Settings, WorkerView};
@@ -31,7 +33,7 @@ struct Member {
     info: WorkerInfo,
     session: Option<Session>,
     newest_session: u64,
-    last_heard: Time,
+    pulse: Pulse,
     /// Since it was last heard, a reader has said that it does not answer.
     is_silent_to_readers: bool,
     last_beat_sent: Time,
@@ -105,7 +107,7 @@ impl Fleet {
             info,
             newest_session: session.id,
             session: Some(session),
-            last_heard: now,
+            pulse: Pulse::new(now),
             is_silent_to_readers: false,
             last_beat_sent: Time::default(),
             draining: before.as_ref().is_some_and(|before| before.draining),
@@ -129,20 +131,23 @@ impl Fleet {
             self.outbox.push(Action::Disconnect { worker: id, session: envelope.session });
             return Received::Stale;
         }
-        let Some(Member { session: Some(session), last_heard, is_silent_to_readers, .. }) = member else {
+        let Some(Member { session: Some(session), pulse, is_silent_to_readers, .. }) = member else {
             return Received::Stale;
         };
         let received = session.unwrap(envelope);
         if matches!(received, Received::Next(_)) {
-            (*last_heard, *is_silent_to_readers) = (now, false);
+            pulse.note_message(now);
+            *is_silent_to_readers = false;
         }
         received
     }
 
     /// Without a session the message is dropped, and the next session makes up for it.
     pub fn send(&mut self, worker: NodeId, message: ToWorker) {
-        if let Some(session) = self.members.get_mut(&worker).and_then(|member| member.session.as_mut()) {
-            self.outbox.push(Action::Send { worker, envelope: session.wrap(message) });
+        if let Some(Member { session: Some(session), pulse, .. }) = self.members.get_mut(&worker) {
+            let envelope = session.wrap(message);
+            pulse.note_order(envelope.sequence);
+            self.outbox.push(Action::Send { worker, envelope });
         }
     }
 
@@ -242,7 +247,12 @@ impl Fleet {
     }
 
     pub fn last_heard(&self, id: NodeId) -> Option<Time> {
-        self.members.get(&id).map(|member| member.last_heard)
+        self.members.get(&id).map(|member| member.pulse.last_heard())
+    }
+
+    /// How long it has been silent, not counting a rest.
+    pub fn silence(&self, now: Time, id: NodeId) -> Duration {
+        self.members.get(&id).map_or(Duration::ZERO, |member| member.pulse.silence(now))
     }
 
     pub fn is_gone(&self, id: NodeId) -> bool {
@@ -259,6 +269,7 @@ impl Fleet {
         // Most heartbeats change nothing that placement looks at.
         let tasks = |load: Load| (load.others, load.warming);
         let Some(member) = self.members.get_mut(&id) else { return };
+        member.pulse.note_heartbeat(load.rest);
         if tasks(std::mem::replace(&mut member.occupancy.reported, load)) != tasks(load) {
             self.reindex(id);
         }
@@ -335,8 +346,9 @@ impl Fleet {
 
     /// Whether every worker has answered this round of requests for inventories, other than those that have been silent for `silence`.
     pub fn all_answered(&self, round: u64, now: Time, silence: Duration) -> bool {
-        let excused =
-            |id, member: &Member| member.session.is_none() || self.is_suspect(id) || now - member.last_heard >= silence;
+        let excused = |id, member: &Member| {
+            member.session.is_none() || self.is_suspect(id) || member.pulse.silence(now) >= silence
+        };
         self.members.iter().all(|(&id, member)| member.answered_round >= round || excused(id, member))
     }
 
@@ -358,12 +370,15 @@ impl Fleet {
     /// Workers that have not gone, with how long each has been silent, if that is at least `at_least`.
     pub fn silent(&self, now: Time, at_least: Duration) -> Vec<(NodeId, Duration)> {
         let present = self.members.iter().filter(|(_, member)| member.gone_since.is_none());
-        present.map(|(&id, member)| (id, now - member.last_heard)).filter(|(_, silence)| *silence >= at_least).collect()
+        present
+            .map(|(&id, member)| (id, member.pulse.silence(now)))
+            .filter(|(_, silence)| *silence >= at_least)
+            .collect()
     }
 
     /// After this node's own pause, the silence of the others says nothing about them.
     pub fn excuse_silence(&mut self, pause: Duration, now: Time) {
-        self.members.values_mut().for_each(|member| member.last_heard = (member.last_heard + pause).min(now));
+        self.members.values_mut().for_each(|member| member.pulse.excuse(pause, now));
     }
 
     pub fn shares(&self, settings: &Settings) -> Shares {
@@ -374,13 +389,15 @@ impl Fleet {
     }
 
     pub fn send_heartbeats(&mut self, now: Time, settings: &Settings, shares: Shares, risk: Risk) {
+        let (workers, usual) = (self.placement.workers() as u32, settings.heartbeat * HEARTBEATS_PER_REPLY);
         for (&worker, member) in &mut self.members {
-            let due = now - member.last_beat_sent >= settings.heartbeat * HEARTBEATS_PER_REPLY;
+            member.pulse.handle_tick(now, settings.heartbeat);
+            let due = now - member.last_beat_sent >= usual.max(member.pulse.rest());
             if let Some(session) = member.session.as_mut().filter(|_| due) {
                 member.last_beat_sent = now;
                 let upload_bytes_per_s = if member.draining { shares.each_drain } else { shares.each_write_behind };
                 let risk = if member.health.is_at_risk { endangered(risk) } else { risk };
-                let envelope = session.wrap(ToWorker::Heartbeat { upload_bytes_per_s, risk });
+                let envelope = session.wrap(ToWorker::Heartbeat { upload_bytes_per_s, risk, workers });
                 self.outbox.push(Action::Send { worker, envelope });
             }
         }

@@ -44,7 +44,7 @@ impl View<'_> {
             fleet.health(attempt.worker).may_hang() && !self.stage.inquiry.is_asking(id.task.index, attempt.worker);
         // A second attempt costs a dashboard less than the wait to learn whether its worker has gone.
         let is_short = self.attempts.lane() == Lane::Dashboard;
-        let is_silent = || fleet.last_heard(attempt.worker).is_some_and(|at| now - at >= settings.overdue_after());
+        let is_silent = || fleet.silence(now, attempt.worker) >= settings.overdue_after();
         // The store may hang for all, so a task waits twice as long before each further attempt.
         let hangs = attempt.hung_since.is_some_and(|since| {
             let attempts = self.attempts.rivals(id.task, attempt.piece).count();
