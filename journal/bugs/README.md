@@ -298,6 +298,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A DuckLake table's folder gave deleted rows, and rows of NULLs](tables-ducklake-read-as-parquet.md)
 - [An error with the status 200 ended a bucket's listing, and rows went missing](tables-error-with-200-ends-a-listing.md)
 - [Timestamps beyond 2⁶¹ milliseconds all read as one time](tables-far-off-milliseconds.md)
+- [A selective query gave a damaged integer that lay outside the bounds in its footer](tables-fetched-pages-skip-the-check-of-bounds.md)
 - [A CSV file without a header lost its first row, and a header could be read as a row](tables-first-row-is-taken-for-a-header.md)
 - [A partition's folder cut the time in its file, and two texts became one timestamp](tables-folder-names-change-times.md)
 - [A table's folder that was swapped by a rename gave a mix of both versions, or a part of one](tables-folder-swapped-while-listed.md)
@@ -559,6 +560,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 ## Other promises
 - **Open:** [`EXPLAIN (TYPE VALIDATE)` passes a few statements that are then refused](clients-validate-passes-some-refusals.md)
 - **Open:** [A task that crashes its worker while there is neither an owner nor a store can take more than three workers](faults-crash-that-nobody-hears-of.md)
+- **Open:** [In the simulator, a query on a very thin link or a crowded store sometimes goes 20 s without progress](faults-simulated-query-waits-on-a-thin-resource.md)
 - **Open:** [Concurrent queries do not share their scans of row groups of only a few thousand rows, which costs time](faults-small-row-groups-not-shared.md)
 - **Open:** [The ledger keeps a binding for each restricted table that another engine has dropped, or each overwrite of its folder](growth-bindings-of-vanished-tables.md)
 - **Open:** [A flood's refusal is 503 in place of 429 if one user has more than 64 MiB of requests waiting for 10 s](promises-long-flood-gets-503.md)
@@ -617,8 +619,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [`HAVING sum(n) <> 0` did not guard a division by `sum(n)`](exec-12-select-list-is-computed-before-its-filter.md)
 - [A `FULL JOIN` whose keys are mostly NULL runs out of memory](exec-full-join-of-null-keys.md)
 - [A file of many long texts that compress well gives `MEMORY_LIMIT_EXCEEDED`, even for `LIMIT 1`](exec-long-texts-cannot-be-read-back.md)
+- [A function of a dimension's text ran out of memory for long values that no row had](exec-long-values-that-no-row-has-exhaust-memory.md)
 - [More than eight `count(DISTINCT)` in one grouping can run out of memory if the planner underestimates their values](exec-many-underestimated-distinct-counts.md)
 - [A spill file that could not be created gave `INTERNAL`](exec-no-spill-file-is-internal.md)
+- [Many expressions over the columns of a large dimension ran a worker out of memory](exec-results-for-dictionaries-exhaust-memory.md)
 - [Two `count(DISTINCT) OVER ()` in one query failed for memory](exec-two-distinct-windows-do-not-spill.md)
 - [Two `count(DISTINCT)` in one grouping failed for memory if the planner expected few values](exec-underestimated-distinct-counts.md)
 - [A window that has spilled runs out of memory for the pages that it reads back](exec-window-pages-run-out-of-memory.md)
@@ -674,6 +678,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Two coordinators that started at once, on two copies of a store with one URL, could both pass](faults-two-starts-with-one-url.md)
 - [A query that fitted the disk failed with `DISK_FULL` beside a result that nobody read](faults-unread-result-keeps-the-disk.md)
 - [A query that waits five minutes for a core fails with `NO_PROGRESS` if it loses a worker before and after](faults-wait-for-a-core-counts-as-a-stall.md)
+- [In a fleet of two, a worker that was well again stayed set aside if the other had a thin link](faults-well-worker-stays-set-aside.md)
 - [When a bulk delete timed out, each sweep read every bundle of a long query again](growth-collector-repeats-a-failed-sweep.md)
 - [Each sweep listed the notes of all the writes of the last day](growth-each-sweep-lists-a-days-writes.md)
 - [After thousands of writes, a new collector on a slow store is late to remove a lost file](growth-first-sweep-is-slow.md)
