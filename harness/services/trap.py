@@ -13,6 +13,7 @@ class Catch:
         self.pattern, self.when = re.compile(pattern), when
         self.caught, self._released, self._done = threading.Event(), threading.Event(), threading.Event()
         self._answers = True
+        self._signature: str | None = None
 
     def wait(self) -> None:
         assert self.caught.wait(120), f"no request matched {self.pattern}"
@@ -30,6 +31,15 @@ class Catch:
         self._done.set()
         return answer if self._answers else None
 
+    def _is_copy(self, request: Request) -> bool:
+        """A node sends a stalled request to the store again, with the same signature. That would get past the trap."""
+        return not self._done.is_set() and self._signature is not None and self._signature == _signature(request)
+
+    def _carry_copy(self, request: Request) -> Answer | None:
+        self._done.wait()
+        answer = request.forward()
+        return answer if self._answers else None
+
     def _stop(self, when: str) -> None:
         if self.when == when:
             self.caught.set()
@@ -41,6 +51,7 @@ class Trap(Gateway):
 
     down = False
     _catch: Catch | None = None
+    _held: tuple[Catch, ...] = ()
 
     def catch(self, pattern: str, when: str) -> Catch:
         self._catch = catch = Catch(pattern, when)
@@ -50,8 +61,16 @@ class Trap(Gateway):
         if self.down:
             return lambda _: Answer(503)
         with self._lock:
+            if original := next((held for held in self._held if held._is_copy(request)), None):
+                return original._carry_copy
             catch = self._catch
             if not (catch and catch.pattern.search(f"{request.method} {request.path}")):
                 return Request.forward
-            self._catch = None
+            catch._signature = _signature(request)
+            self._catch, self._held = None, (*self._held, catch)
         return catch._carry
+
+
+def _signature(request: Request) -> str | None:
+    """That of a request to S3. It covers the method, the path, the conditions, the body and the second of sending."""
+    return next((value for value in request.headers.values() if value.startswith("AWS4-HMAC")), None)

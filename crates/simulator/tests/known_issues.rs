@@ -1,6 +1,7 @@
 //! Open bugs, each with an entry in `journal/bugs/`. Their scripts expect the right outcome, so these tests are expected
 //! to fail. Once one is fixed, its script goes to `scenarios`.
 
+use holdfast_simulator::fuzz::{self, Mix, Options};
 use holdfast_simulator::script;
 
 /// `journal/bugs/faults-crash-that-nobody-hears-of.md`
@@ -22,6 +23,15 @@ fn launches_that_were_lost_with_their_owner_count_as_reruns() {
 #[should_panic(expected = "'expect most_at_once = 1'")]
 fn queries_that_start_together_keep_to_their_limit() {
     play(include_str!("../known_issues/queries-that-start-together.txt"));
+}
+
+/// `journal/bugs/faults-simulated-query-waits-on-a-thin-resource.md`. A change to the scheduler may give this seed another
+/// history.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_query_on_a_thin_link_makes_progress() {
+    let options = Options { mix: Mix::Coinciding, uneven: true, slow: true, ..Options::default() };
+    assert_eq!(fuzz::run_seed(9400095, options).violations, []);
 }
 
 /// A change to the scheduler may spare one seed by luck.
