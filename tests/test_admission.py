@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Client, Cluster
+from harness import Client, Cluster, wait_until
 from harness.cluster.security import Security
 from harness.known_issues import Submission
 
@@ -84,3 +84,18 @@ def test_a_burst_of_sixty_times_the_longest_wait_is_refused_in_part(new_cluster,
     cpu_ms = min(client.status(client.query(WORK.format(n)).id)["stats"]["cpu_ms"] for n in (2, 3))
     burst = [Submission(cluster.urls()[0], WORK.format(4 + n)) for n in range(min(60_000 // cpu_ms, 900))]
     assert {submission.wait() for submission in burst} == {201, 429}
+
+
+def test_an_idle_fleet_refuses_no_burst_of_queries_whose_results_are_kept(new_cluster, tables):
+    """Were they run, they would take sixty times the longest wait."""
+    settings = {"longest_wait_seconds": "1,1,1", "long_after_ms": 600_000, "reuse": "account"}
+    cluster = new_cluster(tables, coordinator=settings, worker={"cores": 1}).start(1, 1)
+    client = cluster.client()
+
+    def stats() -> dict:
+        return client.status(client.query(WORK.format(2)).id)["stats"]
+
+    cpu_ms = stats()["cpu_ms"]
+    wait_until(lambda: stats()["reused_result"], "the result to be kept")
+    burst = [Submission(cluster.urls()[0], WORK.format(2)) for _ in range(min(60_000 // cpu_ms, 200))]
+    assert {submission.wait() for submission in burst} == {201}

@@ -174,9 +174,15 @@ impl Driver {
     /// The fleet to plan a new query for, unless that is refused.
     pub async fn admit(&self, id: QueryId, class: Class, user: String, shape: Shape) -> Result<Fleet, Refusal> {
         self.ask(move |engine, _| {
-            engine.scheduler.handle_submission(&id, class, &user, shape).map_or_else(|| Ok(engine.fleet()), Err)
+            engine.scheduler.handle_arrival(&id, class, &user, shape).map_or_else(|| Ok(engine.fleet()), Err)
         })
         .await
+    }
+
+    /// Counts a planned query as backlog, unless it is refused.
+    pub async fn admit_work(&self, id: QueryId, class: Class, user: String, shape: Shape) -> Result<(), Refusal> {
+        self.ask(move |engine, _| engine.scheduler.handle_submission(&id, class, &user, shape).map_or(Ok(()), Err))
+            .await
     }
 
     async fn ask<T: Send + 'static>(&self, look: impl FnOnce(&mut Engine, Time) -> T + Send + 'static) -> T {

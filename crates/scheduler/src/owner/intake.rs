@@ -40,12 +40,19 @@ impl Scheduler {
         self.admissions[class as usize].waiting() < self.shared.settings.max_queued
     }
 
-    /// Like [`Self::refusal`], but the query counts: as backlog if it may come, and as demand for workers if it may not.
+    /// Like [`Self::refusal`], but a query that is refused counts as demand for workers. One that is not may still need none.
+    pub fn handle_arrival(&mut self, id: &QueryId, class: Class, user: &str, shape: Shape) -> Option<Refusal> {
+        let (refusal, (lane, work_us)) = (self.refusal(class, user, shape)?, self.forecast(class, shape));
+        self.shared.pressure.note_refused(lane, id, work_us);
+        Some(refusal)
+    }
+
+    /// The same for a query that is known to need workers. Unless it is refused, it counts as backlog from now on.
     pub fn handle_submission(&mut self, id: &QueryId, class: Class, user: &str, shape: Shape) -> Option<Refusal> {
-        let (refusal, (lane, work_us)) = (self.refusal(class, user, shape), self.forecast(class, shape));
-        match refusal {
-            Some(_) => self.shared.pressure.note_refused(lane, id, work_us),
-            None => self.shared.pressure.note_submitted(lane, user, work_us),
+        let refusal = self.handle_arrival(id, class, user, shape);
+        if refusal.is_none() {
+            let (lane, work_us) = self.forecast(class, shape);
+            self.shared.pressure.note_submitted(lane, user, work_us);
         }
         refusal
     }

@@ -40,6 +40,9 @@ impl Submissions {
             Some(Source::Lead(lead)) => (Some(lead), None),
             other => (None, other),
         };
+        if followed.is_none() {
+            self.admit_work(request).await?;
+        }
         let (user, class) = (&request.user.name, context.class);
         if let Some(alias) = request.alias.clone().filter(|alias| self.node.logs.cached(alias).is_none())
             && log.acceptance.change.is_none()

@@ -1,4 +1,7 @@
 //! Whether this node takes on another query. A refusal is made from memory, before any work is spent on the query.
+//!
+//! Only its plan shows whether a query needs workers at all. So it joins the backlog after planning, and is refused then if
+//! those that came with it have filled the lane.
 
 use std::time::Duration;
 
@@ -38,9 +41,14 @@ impl Submissions {
         if !self.node.quota.has_room(&request.user.name) {
             return Err(QueryError::new(ErrorCode::Overloaded, SHARE_IS_FULL));
         }
-        let (user, shape) = (request.user.name.clone(), Shape::new(&request.user.name, &request.submission.sql));
-        let class = request.submission.class.unwrap_or_default();
+        let (class, user, shape) = kind_of(request);
         self.node.driver.admit(request.query.clone(), class, user, shape).await.map_err(refused)
+    }
+
+    /// For a planned query that neither reuses a result nor follows another.
+    pub(super) async fn admit_work(&self, request: &Request) -> Result<(), QueryError> {
+        let (class, user, shape) = kind_of(request);
+        self.node.driver.admit_work(request.query.clone(), class, user, shape).await.map_err(refused)
     }
 
     /// When a submission that was refused for load is worth sending again.
@@ -51,6 +59,10 @@ impl Submissions {
             Refusal::QueueFull => None,
         }
     }
+}
+
+fn kind_of(Request { user, submission, .. }: &Request) -> (Class, String, Shape) {
+    (submission.class.unwrap_or_default(), user.name.clone(), Shape::new(&user.name, &submission.sql))
 }
 
 fn refused(refusal: Refusal) -> QueryError {
