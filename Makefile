@@ -91,9 +91,8 @@ sabotage: libraries
 	scripts/timed sabotage $(CARGO) build $(SABOTAGE) --workspace --bin holdfast --tests
 
 # The contract tests of the ledger and the store run against etcd and S3 too when they find them.
-# These tests have the lowest priority, as their hundreds of threads would starve the nodes of fault tests.
 test-rust: install sabotage
-	CARGO=$(CARGO) scripts/timed rust $(ISOLATED) scripts/services nice -n 19 scripts/rust-tests $(SABOTAGE)
+	CARGO=$(CARGO) scripts/timed rust $(ISOLATED) scripts/services scripts/rust-tests $(SABOTAGE)
 	nice $(CARGO) test $(SABOTAGE) --workspace --doc --quiet
 
 # The three passes of pytest share the machine in proportion to their work, so that they end together.
