@@ -707,6 +707,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A read that got 503 while its catalog was down can get 429 when it is sent again](promises-429-after-503.md)
 - [Readers that had waited for an input could together hold more than their query's limit on memory](promises-blocked-readers-pass-the-memory-limit.md)
 - [A statement failed for good if a catalog's bucket refused only the coordinator that it reached](promises-bucket-refuses-one-coordinator.md)
+- [A burst of any size was accepted in the second after a fleet's first worker had come](promises-burst-in-the-first-second.md)
 - [A write that a Trino client cancels just as it starts could have two lines in the audit log](promises-cancelled-write-has-two-lines.md)
 - [A page that was collected while it was read got `OUTPUT_LOST`, and not its query's own error](promises-collected-page-is-called-lost.md)
 - [A new coordinator that reached neither its peers nor the catalog answered a cancel with `COMMIT_UNKNOWN`](promises-cut-off-newcomer-cancels.md)
@@ -716,6 +717,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [On a slow ledger a cut-off owner kept its write from the peer that it had offered it to](promises-handover-on-slow-ledger.md)
 - [A write by Trino's protocol failed at its catalog's first error if one request for its link was hung up](promises-hang-up-fails-held-write.md)
 - [An owner whose catalog hangs, or that has lost the store, passes its commit on only after 20 to 45 s](promises-hanging-commit-is-passed-on-late.md)
+- [An idle fleet refuses a burst of queries whose results are kept](promises-idle-fleet-refuses-kept-results.md)
 - [A query's profile and timeline showed a killed worker's tasks as running for ten more seconds](promises-killed-worker-works-on.md)
 - [An output that is saved after its query has ended can stay in the store for minutes](promises-late-outputs-stay.md)
 - [One lost worker made a query pass its limit on memory](promises-loss-counts-against-memory.md)

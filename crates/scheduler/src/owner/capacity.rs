@@ -84,6 +84,14 @@ impl Capacity {
         self.load.truncate(MEAN_OF_SECONDS);
     }
 
+    /// Takes in workers that have come since the last sample, so that a fleet which has just woken is not taken for empty.
+    pub fn note_slots(&mut self, slots: u32) {
+        self.latest.slots = self.latest.slots.max(slots);
+        if slots > self.peak.0 {
+            self.peak = (slots, 0);
+        }
+    }
+
     /// Whether there is an outage, or the fleet is catching up after one. It gets as long for that as the outage lasted.
     pub fn is_recovering(&self) -> bool {
         self.grace_s >= STANDING_SECONDS || self.latest.slots == 0
@@ -134,6 +142,15 @@ mod tests {
             (capacity.wanted_cores() / capacity.slots_per_worker()).ceil() as u32
         };
         seconds.into_iter().map(wanted).collect()
+    }
+
+    #[test]
+    fn the_first_worker_counts_before_the_next_sample() {
+        let (mut capacity, settings) = (Capacity::default(), Settings::default());
+        capacity.observe(Sample::default(), &settings);
+        assert!(capacity.is_recovering());
+        capacity.note_slots(4);
+        assert_eq!((capacity.is_recovering(), capacity.expected_rate(&settings)), (false, 4.0));
     }
 
     fn steady() -> Sample {

@@ -42,6 +42,7 @@ impl Scheduler {
 
     /// Like [`Self::refusal`], but a query that is refused counts as demand for workers. One that is not may still need none.
     pub fn handle_arrival(&mut self, id: &QueryId, class: Class, user: &str, shape: Shape) -> Option<Refusal> {
+        self.shared.pressure.capacity.note_slots(self.shared.fleet.placement.slots());
         let (refusal, (lane, work_us)) = (self.refusal(class, user, shape)?, self.forecast(class, shape));
         self.shared.pressure.note_refused(lane, id, work_us);
         Some(refusal)

@@ -22,7 +22,7 @@ use crate::{Time, hash};
 const LONGEST_BURST_S: u32 = 30;
 /// A burst may queue for this many times its lane's limit,
 const BURST_FACTOR: u32 = 6;
-/// but not beyond this, so that clients who wait for a minute get their rows.
+/// but not beyond this, since many clients give up after a minute.
 const LONGEST_BURST_WAIT: Duration = Duration::from_secs(45);
 /// What a lane is taken to get of a busy fleet until it is seen to get more. It is the least of the default shares.
 const LEAST_SHARE: f64 = 0.2;

@@ -105,7 +105,7 @@ pub struct SharedPlan {
     scan: LogicalPlan,
 }
 
-/// What a skew plan may replace. See [`Materializer::with_skew_plan`].
+/// What a skew plan may replace. See `Materializer::with_skew_plan`.
 #[derive(Clone, Copy)]
 pub struct Substitute {
     /// The id of the subplan that has the same rows.
