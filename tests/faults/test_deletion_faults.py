@@ -186,7 +186,7 @@ def test_a_successor_goes_on_with_an_expirys_check_where_its_predecessor_was_los
         gateway.on(list_of_other, lambda it: it.forward(), 30)
         gateway.on(r"^GET \S+/self-contained-manifests", lambda it: checkpoints.append(it) or it.forward(), ALWAYS)
         query = cluster.client().submit(f"ALTER TABLE w.default.t {EXPIRE}")["id"]
-        wait_until(lambda: len(stuck) >= 10, "the check to get stuck")
+        wait_until(lambda: len({read.path for read in stuck}) >= 10, "the check to get stuck")
         checkpoints.clear()
         wait_until(lambda: len(checkpoints) >= 3, "a whole checkpoint")
         cluster.coordinators[0].kill()
@@ -197,4 +197,5 @@ def test_a_successor_goes_on_with_an_expirys_check_where_its_predecessor_was_los
         wait_until(lambda: len(checkpoints) >= 2, "the successor to read the checkpoint")
         has_checkpoint.set()
         assert client.wait_ended(query)["state"] == "complete"
-        assert 10 <= len(reads) <= 27
+        # A read that is held is hedged, so lists are counted and not requests.
+        assert 10 <= len({read.path for read in reads}) <= 27
