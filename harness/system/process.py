@@ -36,7 +36,7 @@ def free_port() -> int:
     It lies below the range that the kernel hands out, and an abstract socket named after it keeps parallel tests off.
     """
     while True:
-        port = random.SystemRandom().randrange(10_000, 16_000)
+        port = random.SystemRandom().randrange(10_000, 32_000)
         claim = socket.socket(socket.AF_UNIX)
         try:
             claim.bind(f"\0holdfast-port-{port}")

@@ -559,6 +559,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 
 ## Other promises
 - **Open:** [`EXPLAIN (TYPE VALIDATE)` passes a few statements that are then refused](clients-validate-passes-some-refusals.md)
+- **Open:** [After a restore that a coordinator slept through, a ledger in a folder can name a part of the archive that the store lacks](cluster-archive-names-a-lost-run-after-a-restore.md)
 - **Open:** [A task that crashes its worker while there is neither an owner nor a store can take more than three workers](faults-crash-that-nobody-hears-of.md)
 - **Open:** [In the simulator, a query on a very thin link or a crowded store sometimes goes 20 s without progress](faults-simulated-query-waits-on-a-thin-resource.md)
 - **Open:** [Concurrent queries do not share their scans of row groups of only a few thousand rows, which costs time](faults-small-row-groups-not-shared.md)
