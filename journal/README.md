@@ -168,6 +168,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [An idle worker costs next to nothing](idle-workers.md)
 - [Kept plans, whole results and shared runs](whole-results.md)
 - [Partial results that outlast appends and churn](partial-results.md)
+- [Reuse beneath row filters](reuse-beneath-filters.md)
 - [A second profile: NULLs, aggregates' states and the shuffle's loops](second-profile.md)
 - [Reuse and the second profile, timed together](reuse-and-cpu-timed.md)
 - [Forty-six fresh queries, and a sweep of a hundred expressions](fresh-queries.md)

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from .http import Balancer, Reply
+from .viewers import ADMIN, token_of
 
 CUSTOMER_WEIGHTS = [1 / rank for rank in range(1, 601)]
 # The grouping key and the condition of each tile of a dashboard.
@@ -57,9 +58,13 @@ class Tile:
     scanned_bytes: int = 0
 
     @property
+    def own_rows(self) -> str:
+        return f"customer = {self.customer}"
+
+    @property
     def sql(self) -> str:
         key, condition = TILES[self.number]
-        rows = f"{source_of(key)} WHERE customer = {self.customer} AND {condition}"
+        rows = f"{source_of(key)} WHERE {self.own_rows} AND {condition}"
         return f"SELECT {key}, count(*), sum(cents) FROM {rows} GROUP BY 1 ORDER BY 1"
 
     @property
@@ -70,11 +75,15 @@ class Tile:
 
 @dataclass
 class Client:
-    """Gives a tile up after `patience` seconds. If it `insists`, it repeats a refused submission every second."""
+    """Gives a tile up after `patience` seconds. If it `insists`, it repeats a refused submission every second.
+
+    With `as_viewers`, a customer's tile is sent by that customer's user, whose rule chooses the rows.
+    """
 
     balancer: Balancer
     patience: float
     insists: bool
+    as_viewers: bool = False
 
     async def run(self, tile: Tile) -> Tile:
         tile.sent = time.monotonic()
@@ -82,8 +91,11 @@ class Client:
         tile.ended = time.monotonic()
         return tile
 
+    def _text(self, tile: Tile) -> str:
+        return tile.sql.replace(tile.own_rows, "true") if self.as_viewers else tile.sql
+
     async def _trino(self, tile: Tile) -> str | None:
-        request = submission = ("POST", "/v1/statement", tile.sql)
+        request = submission = ("POST", "/v1/statement", self._text(tile))
         session = SESSION if tile.reuse else f"{SESSION}X-Trino-Session: reuse=false\r\n"
         while reply := await self._ask(tile, *request, session):
             if reply.status != 200:
@@ -105,7 +117,7 @@ class Client:
 
     async def _native(self, tile: Tile) -> str | None:
         path = f"/v1/queries/{uuid.uuid4().hex}"
-        body = json.dumps({"sql": tile.sql, "class": "dashboard", "catalog": "lake", "schema": "tables"})
+        body = json.dumps({"sql": self._text(tile), "class": "dashboard", "catalog": "lake", "schema": "tables"})
         reply = await self._ask(tile, "PUT", path, body, USER)
         if not reply or reply.status not in (200, 201):
             return _describe(reply) if reply else GAVE_UP
@@ -126,6 +138,9 @@ class Client:
         return GAVE_UP
 
     async def _ask(self, tile: Tile, method: str, path: str, body: str, headers: str) -> Reply | None:
+        if self.as_viewers:
+            user = str(tile.customer) if tile.own_rows in tile.sql else ADMIN
+            headers += f"Authorization: Bearer {token_of(user)}\r\n"
         while time.monotonic() < tile.due + self.patience:
             reply = await self.balancer.request(method, path, body, headers)
             tile.silent_port = reply.port or tile.silent_port

@@ -5,7 +5,7 @@ import threading
 from ..figures import percentile
 from ..options import Commands, Options, add_command
 from .clients import REFUSED, Tile
-from .rig import add_rig_options, open_rig, summary
+from .rig import add_rig_options, add_viewers_option, open_rig, summary
 
 
 def add_commands(commands: Commands) -> None:
@@ -14,7 +14,9 @@ def add_commands(commands: Commands) -> None:
     parser.add_argument("--clients", type=int, help="in place of --rate: so many clients that wait for their answers")
     parser.add_argument("--duration", type=float, default=10, help="seconds of load")
     parser.add_argument("--lose-owner", action="store_true", help="a spot coordinator vanishes halfway through")
+    parser.add_argument("--lose-worker", action="store_true", help="a worker vanishes halfway through")
     add_rig_options(parser, protocols="trino", patience=35, coordinators=4, workers=4)
+    add_viewers_option(parser)
 
     parser = add_command(commands, "tiles-overload", run_overload)
     parser.add_argument("--clients", type=int, default=128, help="the clients that find the best rate")
@@ -27,11 +29,13 @@ def add_commands(commands: Commands) -> None:
 
 
 def run_rate(options: Options) -> bool:
-    """12,000 small tiles in 10 s from one account, on a table that gets a commit every 3 s."""
+    """12,000 small tiles in 10 s from one account or 600 viewers, on a table that gets a commit every 3 s."""
     with open_rig(options) as rig:
         before = rig.totals()
         if options.lose_owner:
             threading.Timer(options.duration / 2, rig.cluster.coordinators[-1].vanish).start()
+        if options.lose_worker:
+            threading.Timer(options.duration / 2, rig.cluster.workers[-1].vanish).start()
         if options.clients:
             tiles = rig.traffic.closed_loop(options.clients, options.duration, options.protocols)
         else:

@@ -13,7 +13,7 @@ from ..figures import percentile, spread
 from ..options import Commands, Options, add_command, names
 from .clients import CUSTOMER_WEIGHTS, Tile
 from .dashboards import DAYS, WHOLE_TABLE, Shipments, TextTile, refresh, unique_tile
-from .rig import Figures, Rig, add_rig_options, start_rig, summary
+from .rig import Figures, Rig, add_rig_options, add_viewers_option, start_rig, summary
 
 TILES_IN_A_REFRESH, BURST_S, NOTICE_S = 10, 10, 30
 
@@ -146,11 +146,14 @@ def add_commands(commands: Commands) -> None:
     add("--burst", type=int, default=12_000, help="tiles in the burst of 10 s")
     add("--seed", type=int, default=1, help="of the arrivals and the tiles' parameters")
     add_rig_options(parser, protocols="trino", patience=35, coordinators=4, workers=10)
+    add_viewers_option(parser)
     parser.set_defaults(appends=60)
 
 
 def run(options: Options) -> bool:
     """What reuse saves on dashboards, an hour of appends after their first refresh, and what it costs."""
+    if options.viewers and "churn" in options.steps:
+        raise SystemExit("--viewers takes --steps without churn; `tiles --viewers` can lose nodes")
     steps = [STEPS[name] for name in options.steps]
     with start_rig(options, lambda catalog: Shipments(catalog, options.rows), {"HOLDFAST_REUSE": "account"}) as rig:
         run = Run(rig)

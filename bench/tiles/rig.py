@@ -23,7 +23,8 @@ from harness.tables.iceberg import rest_catalog
 from ..control import etcd_requests, etcd_revision
 from ..figures import percentile, publish, table
 from ..options import Options, add_node_options, names
-from .clients import Tile
+from . import viewers
+from .clients import CUSTOMER_WEIGHTS, Tile
 from .table import GrowingTable, Table
 from .traffic import Traffic
 
@@ -46,6 +47,12 @@ def add_rig_options(parser: argparse.ArgumentParser, *, protocols: str, patience
     )
     add("--appends", type=int, default=0, help="the appends that the table has had before the load")
     add("--etcd-cores", type=int, default=0, help="etcd gets only so many cores, which nothing else uses")
+    parser.set_defaults(viewers=False)
+
+
+def add_viewers_option(parser: argparse.ArgumentParser) -> None:
+    text = "each of the 600 customers is a user under a row filter, and coordinators have --reuse shared"
+    parser.add_argument("--viewers", action="store_true", help=text)
 
 
 @dataclass
@@ -130,21 +137,30 @@ def start_rig(options: Options, new_table: Callable[[Catalog], GrowingTable], en
         catalog = stack.enter_context(StoreProxy(options.out / "catalog", s3.catalog_url))
         catalog.set(median_ms=options.catalog_ms, p99_ms=4 * options.catalog_ms)
         writer, url, login = rest_catalog(s3, allows_ddl=False)
+        users, rules, admin = dict[str, Any](), dict[str, Any](), dict[str, Any]()
+        if options.viewers:
+            users["users"] = viewers.write_users(options.out, len(CUSTOMER_WEIGHTS))
+            rules["access"], admin["token"] = viewers.write_rules(options.out), viewers.token_of(viewers.ADMIN)
+            env = env | viewers.ENV
         cluster = Cluster(
             options.out,
             s3.new_url(),
             ledger=_delayed(etcd, options.etcd_ms, stack) if options.etcd_ms else etcd.url,
             store=s3.new_url(),
             env=store.env | login | env,
-            coordinator={"catalog": f"lake={url.replace(s3.catalog_url, catalog.endpoint)}", **dict(options.set)},
+            coordinator={"catalog": f"lake={url.replace(s3.catalog_url, catalog.endpoint)}"}
+            | users
+            | rules
+            | dict(options.set),
             worker={"cores": options.worker_cores, "memory": options.worker_memory, "cache_disk": "256MiB"}
+            | users
             | dict(options.worker_set),
             binary=options.binary,
         )
         stack.enter_context(cluster)
         doors = [cluster.add_coordinator(stable=True) for _ in range(options.stable)]
-        cluster.start(options.coordinators, options.workers)
-        traffic = stack.enter_context(Traffic(options.client_processes, options.patience))
+        cluster.start(options.coordinators, options.workers, **admin)
+        traffic = stack.enter_context(Traffic(options.client_processes, options.patience, options.viewers))
         rig = Rig(options, etcd, store, cluster, new_table(writer), traffic)
         rig.throttle_store(0)
         rig.use_doors(doors or cluster.coordinators)

@@ -26,11 +26,12 @@ _stop_at: Any = None
 class Traffic:
     """Each of `paced`, `scheduled`, `closed_loop` and `read_again` returns once all its tiles have ended."""
 
-    def __init__(self, processes: int, patience: float):
+    def __init__(self, processes: int, patience: float, as_viewers: bool = False):
         context = multiprocessing.get_context("spawn")
         self._ports, self._stop_at = context.RawArray("i", MOST_PORTS), context.RawValue("d", float("inf"))
         self._pool = ProcessPoolExecutor(processes, context, _share, (self._ports, self._stop_at))
         self._processes, self._patience, self._seeds = processes, patience, itertools.count()
+        self._as_viewers = as_viewers
 
     def __enter__(self) -> Self:
         return self
@@ -72,7 +73,7 @@ class Traffic:
         ]
 
     def _gather(self, load: Callable[..., Awaitable[list[Tile]]], insists: bool, shares: list[Any]) -> list[Tile]:
-        parts = [self._pool.submit(_run, load, self._patience, insists, share) for share in shares]
+        parts = [self._pool.submit(_run, load, self._patience, insists, self._as_viewers, share) for share in shares]
         return [tile for part in parts for tile in part.result()]
 
 
@@ -83,11 +84,13 @@ def _share(ports: Any, stop_at: Any) -> None:
     gc.disable()
 
 
-def _run(load: Callable[..., Awaitable[list[Tile]]], patience: float, insists: bool, share: Any) -> list[Tile]:
+def _run(
+    load: Callable[..., Awaitable[list[Tile]]], patience: float, insists: bool, as_viewers: bool, share: Any
+) -> list[Tile]:
     async def run() -> list[Tile]:
         balancer = Balancer(lambda: list(itertools.takewhile(bool, _ports)))
         try:
-            return await load(Client(balancer, patience, insists), *share)
+            return await load(Client(balancer, patience, insists, as_viewers), *share)
         finally:
             balancer.close()
 

@@ -9,6 +9,7 @@
 
 mod cache;
 mod client;
+mod demand;
 mod entry;
 mod homes;
 mod request;
@@ -20,6 +21,7 @@ use async_trait::async_trait;
 
 pub use cache::Cache;
 pub use client::{Client, path};
+pub use demand::Demand;
 pub use entry::{Contents, Coverage, Entry, ExtentId, Hit, Lookup, MOST_ENTRY_BYTES, Threshold, Validity};
 pub use homes::Homes;
 pub use request::{MOST_FOUND_BYTES, Request, within};

@@ -18,7 +18,7 @@ use std::num::NonZero;
 use bytes::Bytes;
 use datafusion::arrow::datatypes::SchemaRef;
 use holdfast_functions::Locale;
-use holdfast_partials::Survey;
+use holdfast_partials::{Demand, Survey};
 use holdfast_plan::body::text_schema;
 use holdfast_plan::graph::Graph;
 use holdfast_plan::graph::Kind;
@@ -27,13 +27,13 @@ use holdfast_protocol::{
     Access, Change, Column, ErrorCode, Forecast, Optimization, OptimizationScope, PlanStep, QueryContext, QueryError,
     Stage, StageSizes, codec,
 };
-use holdfast_sql::{Capacity, Mode, Pinned, Tables};
+use holdfast_sql::{Analyzed, Capacity, Mode, Pinned, Tables};
 
 pub use lower::row_bytes;
 pub use result_key::ResultKey;
 pub use settings::{Fleet, PlannerSettings};
 
-use stages::{Progress, Sizing};
+use stages::{Covered, Progress, Sizing};
 
 /// Half of what a link carries in one message.
 const MAX_MESSAGE_BYTES: usize = 128 << 20;
@@ -82,11 +82,13 @@ pub async fn plan(
         settings,
         fleet,
         kept,
+        None,
     )
     .await
 }
 
-/// Like [`plan`], for a statement whose tables are pinned already.
+/// Like [`plan`], for a statement whose tables are pinned already. With a `demand`, viewers under different row filters
+/// may share partial results.
 pub async fn plan_pinned(
     pinned: Pinned,
     tables: &dyn Tables,
@@ -94,8 +96,9 @@ pub async fn plan_pinned(
     settings: &PlannerSettings,
     fleet: Fleet,
     kept: &dyn Survey,
+    demand: Option<&Demand>,
 ) -> Result<Planned, QueryError> {
-    let planning = Box::pin(plan_in_scope(pinned, tables, context, settings, fleet, kept));
+    let planning = Box::pin(plan_in_scope(pinned, tables, context, settings, fleet, kept, demand));
     OptimizationScope::without(context.disabled_optimizations).around(planning).await
 }
 
@@ -106,19 +109,18 @@ async fn plan_in_scope(
     settings: &PlannerSettings,
     fleet: Fleet,
     kept: &dyn Survey,
+    demand: Option<&Demand>,
 ) -> Result<Planned, QueryError> {
     let capacity = Capacity { slots: NonZero::new(fleet.slots), task_bytes: settings.partition_bytes };
     let analyzed = holdfast_sql::analyze_pinned(pinned, tables, capacity).await?;
-    let (mut graph, schema) = lower::lower(&analyzed, settings)
-        .await
-        .map_err(|error| analyzed.access.conceal(holdfast_functions::classify(&error)))?;
-    graph.disabled_optimizations = context.disabled_optimizations;
-    graph.may_reuse &= !graph.nodes.iter().any(|node| matches!(node.kind, Kind::Scan(_)) && node.volatile);
-    if let Some(scope) = &context.reuse_scope
-        && Optimization::PartialResultReuse.is_enabled()
-    {
-        graph.reusable = reuse::find(&graph, scope);
-    }
+    let for_all_viewers = match demand {
+        Some(demand) => reuse::graph_for_all_viewers(&analyzed, context, settings, kept, demand).await,
+        None => None,
+    };
+    let (graph, schema, covered) = match for_all_viewers {
+        Some(found) => found,
+        None => graph_of(&analyzed, context, settings).await.map(|(graph, schema)| (graph, schema, Covered::new()))?,
+    };
     let sizing = Sizing::new(settings, fleet).for_tables_of(&graph);
     let (schema, columns) = match analyzed.mode {
         Mode::Run if analyzed.change.is_some() => {
@@ -148,7 +150,7 @@ async fn plan_in_scope(
     let (plan, (first, forecasts)) = match analyzed.mode {
         Mode::Explain { .. } => (Bytes::new(), (stages::rehearse(&graph, sizing), Vec::new())),
         Mode::Run | Mode::ExplainAnalyze => {
-            let covered = stages::survey(&graph, sizing, kept).await;
+            let covered = stages::survey(&graph, sizing, kept, covered).await;
             (codec::encode(&graph), stages::first_step(&graph, sizing, covered, context.accepted_at_us))
         }
     };
@@ -166,6 +168,25 @@ async fn plan_in_scope(
         result_key: (graph.may_reuse && analyzed.mode == Mode::Run).then(|| ResultKey::of(graph)),
         access: analyzed.access,
     })
+}
+
+/// With the schema of its rows.
+async fn graph_of(
+    analyzed: &Analyzed,
+    context: &QueryContext,
+    settings: &PlannerSettings,
+) -> Result<(Graph, SchemaRef), QueryError> {
+    let (mut graph, schema) = lower::lower(analyzed, settings)
+        .await
+        .map_err(|error| analyzed.access.conceal(holdfast_functions::classify(&error)))?;
+    graph.disabled_optimizations = context.disabled_optimizations;
+    graph.may_reuse &= !graph.nodes.iter().any(|node| matches!(node.kind, Kind::Scan(_)) && node.volatile);
+    if let Some(scope) = &context.reuse_scope
+        && Optimization::PartialResultReuse.is_enabled()
+    {
+        graph.reusable = reuse::find(&graph, scope);
+    }
+    Ok((graph, schema))
 }
 
 /// Defines the stages that have become decidable now that those in `finished` have their sizes.

@@ -40,12 +40,42 @@ pub struct Analyzed {
     pub access: Access,
     /// Whether it, a view or a rule calls `current_groups()`, so that any group of its user may have shaped the result.
     pub reads_groups: bool,
-    /// Whether it has a reuse scope, only reads tables of files, calls no random function, and has no barrier. A hit would
-    /// tell that nothing has changed beneath a barrier.
+    /// Whether it has a reuse scope, only reads tables of files, and calls no random function. A hit tells that nothing
+    /// has changed beneath a barrier, so a rule must allow it for each of those.
     pub may_reuse: bool,
     /// Whether its plan depends on the moment of its start, and not only on the date.
     pub reads_clock: bool,
     listings: Vec<metadata::Demand>,
+    /// Present if it has a barrier.
+    plans: Option<Plans>,
+}
+
+/// A query whose row filter picks among the groups of an aggregate, so that all viewers can share the work beneath.
+pub struct LateFiltered {
+    pub analyzed: Analyzed,
+    /// The stored columns that the filter reads.
+    pub columns: Vec<String>,
+    /// Whether the query groups by all of those anyway.
+    pub adds_no_key: bool,
+}
+
+impl Analyzed {
+    /// Another plan with the same result. `None` unless it may reuse work, and cannot fail on a hidden row.
+    pub fn with_late_filter(&self) -> Option<LateFiltered> {
+        let late = self.plans.clone().filter(|_| self.may_reuse)?.with_late_filter().ok()??;
+        let analyzed = Self {
+            plan: late.plans.root,
+            shared: late.plans.shared,
+            columns: self.columns.clone(),
+            access: self.access.clone(),
+            change: None,
+            write: None,
+            listings: Vec::new(),
+            plans: None,
+            ..*self
+        };
+        Some(LateFiltered { analyzed, columns: late.columns, adds_no_key: late.adds_no_key })
+    }
 }
 
 /// Plans one statement, against the snapshots that its tables have at this moment. It changes nothing.
@@ -73,6 +103,11 @@ impl Pinned {
     /// As in [`Analyzed::access`].
     pub fn access(&self) -> Access {
         self.pinned.as_ref().map(|pinned| access(&self.request, pinned, &self.context)).unwrap_or_default()
+    }
+
+    /// Whether the rules let it share work with other users: it reads no restricted table, or only by rules that allow reuse.
+    pub fn may_share(&self) -> bool {
+        self.pinned.iter().flat_map(reached).all(|(_, table)| table.allows_reuse || !table.is_restricted())
     }
 
     /// Fails if a table could not be pinned, and plans nothing.
@@ -126,6 +161,7 @@ pub async fn analyze_pinned(pinned: Pinned, tables: &dyn Tables, capacity: Capac
     let Pinned { request, pinned, context, memory, seeks_reuse } = pinned;
     let (clock, is_random) = (context.clock.clone(), context.is_random.clone());
     let is_read_of_files = pinned.as_ref().is_ok_and(reads_only_files);
+    let is_reuse_allowed = pinned.as_ref().is_ok_and(barriers_allow_reuse);
     let (pinned, shows_plan) = (with_statistics(pinned, &request).await, request.shows_plan());
     let reads_groups = pinned.as_ref().is_ok_and(|pinned| reads_groups(&request, pinned));
     let analyzed = match request.write {
@@ -150,7 +186,7 @@ pub async fn analyze_pinned(pinned: Pinned, tables: &dyn Tables, capacity: Capac
     for listing in &analyzed.listings {
         listing.fill(tables, &memory).await.map_err(|error| access.conceal(error))?;
     }
-    let may_reuse = seeks_reuse && is_read_of_files && !is_random.is_raised() && !access.has_barrier;
+    let may_reuse = seeks_reuse && is_read_of_files && !is_random.is_raised() && is_reuse_allowed;
     Ok(Analyzed { access, reads_groups, may_reuse, reads_clock: clock.was_read(), ..analyzed })
 }
 
@@ -196,6 +232,13 @@ fn access(request: &Request, pinned: &PinnedTables, context: &Context) -> Access
 
 fn reads_only_files(pinned: &PinnedTables) -> bool {
     reached(pinned).iter().all(|(_, table)| table.expansion.is_some() || has_files(table.provider.as_ref()))
+}
+
+/// A sealed rule keeps a query's time from telling of hidden rows, which a hit would undo.
+fn barriers_allow_reuse(pinned: &PinnedTables) -> bool {
+    let tables = reached(pinned).into_iter().map(|(_, table)| table);
+    !tables.clone().any(|table| table.is_barrier())
+        || tables.into_iter().all(|table| !table.is_sealed && (table.allows_reuse || !table.is_barrier()))
 }
 
 fn reads_groups(request: &Request, pinned: &PinnedTables) -> bool {
@@ -483,8 +526,9 @@ fn optimized(Bound { plans, columns, .. }: Bound, request: &Request, capacity: C
     plans.iter().try_for_each(limits::check_plan)?;
     let plans = share_scans(plans.optimize(optimize)?)?.rewrite(|plan, _| guard_risky_items(plan))?;
     let plans = plans.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
-    let Plans { root, shared, .. } =
-        plans.rewrite(|plan, _| declare_recursions_nullable(guard_risky_conditions(plan)?))?;
+    let plans = plans.rewrite(|plan, _| declare_recursions_nullable(guard_risky_conditions(plan)?))?;
+    let with_barrier = plans.shared.iter().any(SharedPlan::is_barrier).then(|| plans.clone());
+    let Plans { root, shared, .. } = plans;
     let all = || shared.iter().map(|shared| &shared.plan).chain([&root]);
     limits::check_constants(all())?;
     let listings = metadata::demands(all())?;
@@ -501,5 +545,6 @@ fn optimized(Bound { plans, columns, .. }: Bound, request: &Request, capacity: C
         may_reuse,
         reads_clock,
         listings,
+        plans: with_barrier,
     })
 }

@@ -18,7 +18,7 @@ mod suggest;
 pub mod syntax;
 mod tables;
 
-pub use analyze::{Analyzed, Pinned, analyze, analyze_pinned, check_write, pin_statement};
+pub use analyze::{Analyzed, LateFiltered, Pinned, analyze, analyze_pinned, check_write, pin_statement};
 pub use holdfast_connector::CatalogEntry;
 use holdfast_functions::classify;
 pub use holdfast_functions::{CATALOG, SCHEMA, Type};

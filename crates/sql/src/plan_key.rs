@@ -4,9 +4,9 @@
 
 use holdfast_connector::{SnapshotIdentity, identity_of};
 use holdfast_functions::Context;
-use holdfast_protocol::KeyBuilder;
+use holdfast_protocol::{KeyBuilder, ReuseKey};
 
-use crate::bind::{PinnedTable, PinnedTables};
+use crate::bind::{PinnedExpression, PinnedPolicy, PinnedTable, PinnedTables};
 use crate::pin::reached;
 
 pub struct PlanKey {
@@ -16,7 +16,7 @@ pub struct PlanKey {
 }
 
 impl PlanKey {
-    /// `None` if a later query could not tell whether one of the tables has changed, or if one has a policy.
+    /// `None` if a later query could not tell whether one of the tables has changed.
     pub(crate) fn new(sql: &str, tables: &PinnedTables, context: &Context) -> Option<Self> {
         let Context {
             zone,
@@ -49,15 +49,13 @@ impl PlanKey {
                 hides_files,
                 is_hidden,
                 is_sealed,
+                allows_reuse,
                 needs_partition_filter,
                 expansion,
-                policy: None,
-            } = table
-            else {
-                return None;
-            };
+                policy,
+            } = table;
             let rights = (path, denied, hides_text, hides_files, is_hidden, is_sealed, needs_partition_filter);
-            parts = parts.part("rights", rights);
+            parts = parts.part("rights", (rights, allows_reuse, policy.as_ref().map(of_policy)));
             parts = match expansion {
                 Some(expansion) => parts.part("view", &expansion.view),
                 None => {
@@ -68,4 +66,14 @@ impl PlanKey {
         }
         Some(Self { parts, snapshots })
     }
+}
+
+/// The tables that its expressions name are among those that the query reaches.
+fn of_policy(PinnedPolicy { filters, masks, is_sealed }: &PinnedPolicy) -> ReuseKey {
+    let of_expression = |PinnedExpression { text, query: _, context, tables: _ }: &PinnedExpression| {
+        KeyBuilder::default().part("text", text).part("user", &context.user).part("groups", &context.groups).build()
+    };
+    let filters = Vec::from_iter(filters.iter().map(of_expression));
+    let masks = Vec::from_iter(masks.iter().map(|(column, mask)| (column, of_expression(mask))));
+    KeyBuilder::default().part("rights", (filters, masks, is_sealed)).build()
 }

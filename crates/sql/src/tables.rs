@@ -143,6 +143,11 @@ pub trait Tables: Send + Sync {
         false
     }
 
+    /// Whether the rules for this pinned table or view let work be reused, although they or it hide something.
+    fn allows_reuse(&self, _table: &TableName) -> bool {
+        false
+    }
+
     /// Those of the statement's session.
     fn guards(&self) -> Option<Guards<'_>> {
         None

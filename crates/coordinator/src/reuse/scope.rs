@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use holdfast_net::User;
-use holdfast_protocol::{Access, Clearance, codec};
+use holdfast_protocol::{Clearance, codec};
 use serde::Serialize;
 
 use crate::Settings;
@@ -26,12 +26,12 @@ enum Scope<'a> {
 }
 
 impl Settings {
-    /// The scope of a query that `user` was allowed with `access`.
-    pub(crate) fn reuse_scope(&self, user: &User, access: &Access) -> Option<Bytes> {
+    /// The scope of a query of `user`'s. `may_share` is false if the access rules keep its work from other users.
+    pub(crate) fn reuse_scope(&self, user: &User, may_share: bool) -> Option<Bytes> {
         let scope = match self.reuse {
             Reuse::Off => return None,
             _ if self.node.users.is_none() => Scope::Everybody,
-            Reuse::Shared if !access.has_hidden_columns => Scope::Everybody,
+            Reuse::Shared if may_share => Scope::Everybody,
             Reuse::Shared | Reuse::Account => {
                 Scope::Account { name: &user.name, clearance: user.clearance(), groups: user.group_set_fingerprint() }
             }

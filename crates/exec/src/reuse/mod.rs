@@ -33,6 +33,7 @@ use parking_lot::Mutex;
 use self::groups::Groups;
 use self::recorder::Recorder;
 use crate::assemble::Assembler;
+use crate::barrier::BarrierExec;
 use crate::batches::{Batches, conform};
 use crate::encoded::Form;
 use crate::hash_join::ProbeExec;
@@ -152,6 +153,7 @@ impl Assembler {
 /// Whether an execution of the operator leaves nothing behind for the next. DataFusion's joins do.
 fn can_run_again(operator: &Exec) -> bool {
     operator.is::<ScanExec>()
+        || operator.is::<BarrierExec>()
         || operator.is::<FilterExec>()
         || operator.is::<ProjectionExec>()
         || operator.is::<UnnestExec>()

@@ -71,6 +71,7 @@ impl<'a> Keys<'a> {
         let is_listed = matches!(
             node.kind,
             Kind::RowWise(_)
+                | Kind::Barrier
                 | Kind::Join(_)
                 | Kind::Union
                 | Kind::Grouped { .. }

@@ -16,6 +16,7 @@
 //! join that is held in memory.
 
 mod key;
+mod viewers;
 
 use std::sync::LazyLock;
 
@@ -29,6 +30,7 @@ use holdfast_plan::scan::ColumnEstimate;
 use holdfast_plan::template::Expr;
 
 use key::Keys;
+pub use viewers::graph_for_all_viewers;
 
 /// A subplan is left alone if it is known to make more than one row of so many that it scans.
 const LEAST_REDUCTION: u64 = 32;
@@ -123,7 +125,7 @@ impl Search<'_> {
                     return is_largest.then_some((path, below));
                 }
                 _ if !is_largest || node.inputs.last() != Some(&below) => return None,
-                Kind::RowWise(_) => {}
+                Kind::RowWise(_) | Kind::Barrier => {}
                 // A top-N skips the files that cannot beat its rows so far, which saves more where a column is in order.
                 Kind::Partial(_, Shrink::First(_)) => {
                     return scan.columns.iter().all(|column| !column.seems_clustered).then_some((path, below));

@@ -40,7 +40,7 @@ use std::sync::Arc;
 use holdfast_protocol::{Forecast, PlanStep, Repeatability, Sink, Stage, StageId, codec};
 
 pub use progress::Progress;
-pub use reuse::survey;
+pub use reuse::{Covered, coverage, survey};
 pub use sizing::Sizing;
 
 use crate::explain::{self, Figures};

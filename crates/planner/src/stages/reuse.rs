@@ -28,29 +28,33 @@ const COST_OF_ENTRY_BYTE: u64 = 16;
 /// For each scan, the entries that were found for it when the query was planned.
 pub type Covered = BTreeMap<NodeIndex, Vec<Coverage>>;
 
-/// Asks about each scan that would otherwise be spread over several tasks.
-pub async fn survey(graph: &Graph, sizing: Sizing, kept: &dyn Survey) -> Covered {
+/// Asks about each scan that would otherwise be spread over several tasks, unless it is `covered` already.
+pub async fn survey(graph: &Graph, sizing: Sizing, kept: &dyn Survey, mut covered: Covered) -> Covered {
     /// They are asked about in turn. The tasks of any others look for themselves.
     const MOST_SCANS: usize = 8;
-    let mut covered = Covered::new();
-    if graph.reusable.is_empty() {
+    if graph.reusable.iter().all(|it| covered.contains_key(&it.scan)) {
         return covered;
     }
     let analysis = Analysis::of(graph, sizing, &covered);
-    for reusable in graph.reusable.iter().filter(|it| !analysis.is_local(it.top)).take(MOST_SCANS).collect_vec() {
+    let is_wanted = |it: &&Reusable| !analysis.is_local(it.top) && !covered.contains_key(&it.scan);
+    for reusable in graph.reusable.iter().filter(is_wanted).take(MOST_SCANS).collect_vec() {
         if let Kind::Scan(scan) = &graph.nodes[reusable.scan].kind
             && let Some(splits) = scan.files.listed()
+            && let Some(found) = coverage(reusable, splits, kept).await
         {
-            let lookup = reusable.lookup(splits);
-            let found = kept.survey(&lookup).await;
-            // Tasks are cut by the answer, so a damaged one must not make them skip or repeat an extent.
-            let positions = || found.iter().flat_map(|it| &it.positions);
-            if positions().all_unique() && positions().all(|position| (*position as usize) < lookup.extents.len()) {
-                covered.insert(reusable.scan, found);
-            }
+            covered.insert(reusable.scan, found);
         }
     }
     covered
+}
+
+/// The entries that there are for these splits.
+pub async fn coverage(reusable: &Reusable, splits: &[Split], kept: &dyn Survey) -> Option<Vec<Coverage>> {
+    let lookup = reusable.lookup(splits);
+    let found = kept.survey(&lookup).await;
+    // Tasks are cut by the answer, so a damaged one must not make them skip or repeat an extent.
+    let positions = || found.iter().flat_map(|it| &it.positions);
+    (positions().all_unique() && positions().all(|it| (*it as usize) < lookup.extents.len())).then_some(found)
 }
 
 /// The scan of the reusable subplan with this top, and the share of its work that entries save.
@@ -95,7 +99,7 @@ impl<'a> Walk<'a> {
         let source = loop {
             operator = match operator.action {
                 Action::Scan { splits, .. } if operator.node == reusable.scan => break splits,
-                Action::Apply(_) | Action::Filter(_) | Action::NotNull(_) => &operator.inputs[0],
+                Action::Apply(_) | Action::Barrier | Action::Filter(_) | Action::NotNull(_) => &operator.inputs[0],
                 Action::Join { build: LEFT, distribution: JoinDistribution::Broadcast, .. } => &operator.inputs[RIGHT],
                 Action::Join { build: LEFT, distribution: JoinDistribution::Local, .. } => {
                     filters.extend(self.filters_of_scan(operator.node, reusable.scan));

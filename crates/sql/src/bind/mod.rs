@@ -84,6 +84,8 @@ pub struct PinnedTable {
     pub is_hidden: bool,
     /// Whether no condition may cross a barrier around it, not even to prune files.
     pub is_sealed: bool,
+    /// Whether work may be reused although the rules hide some of it, or of what lies beneath it.
+    pub allows_reuse: bool,
     /// Whether the session forbids a scan of all its partitions.
     pub needs_partition_filter: bool,
     /// Present if it is a view.

@@ -28,6 +28,7 @@ pub struct PinnedPolicy {
 }
 
 pub struct PinnedExpression {
+    pub text: String,
     /// `VALUES` of the one expression.
     pub query: Query,
     /// The query's, but with the user whose rule it is.

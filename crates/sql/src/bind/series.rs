@@ -109,6 +109,7 @@ impl Binder<'_> {
             &PinnedTable {
                 is_hidden: false,
                 is_sealed: false,
+                allows_reuse: false,
                 needs_partition_filter: false,
                 expansion: None,
                 policy: None,

@@ -35,6 +35,7 @@ pub async fn expand_history(
         hides_files: false,
         is_hidden: user.hides_any_of(name),
         is_sealed: false,
+        allows_reuse: false,
         needs_partition_filter: false,
         expansion: None,
         policy: None,

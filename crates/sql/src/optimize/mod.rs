@@ -55,6 +55,7 @@ use datafusion::optimizer::{Optimizer, OptimizerContext, OptimizerRule};
 use holdfast_protocol::Optimization;
 
 pub use cardinality::{Estimate, column_index, position};
+pub use eager_aggregation::Partials;
 use empty_scans::EliminateEmptyScans;
 pub use nullable_recursions::declare_recursions_nullable;
 pub use patches::ExactExpr;

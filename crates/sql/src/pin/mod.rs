@@ -141,6 +141,10 @@ impl Pins<'_> {
                 None => None,
             };
             let is_hidden = reader.hides(name, context);
+            // What is hidden from the query's user lies beneath another barrier, for which that user's rule decides.
+            let allows_reuse = !is_own(name)
+                && tables.allows_reuse(name)
+                && (is_hidden || reader.definer.is_none() || reader.user.allows_reuse(name));
             let needs_partition_filter = reader.user.guards().is_some_and(|it| it.require_partition_filter(name));
             let hides_files = has_files(provider.as_ref()) && !is_own(name) && tables.hides_part_of(name);
             let table = PinnedTable {
@@ -150,6 +154,7 @@ impl Pins<'_> {
                 denied,
                 is_hidden,
                 is_sealed,
+                allows_reuse,
                 hides_text,
                 hides_files,
                 expansion,

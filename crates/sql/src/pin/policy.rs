@@ -41,7 +41,7 @@ impl Pins<'_> {
 
     async fn expression(
         &mut self,
-        RuleExpression { sql, user: name, groups, withheld }: RuleExpression,
+        RuleExpression { mut sql, user: name, groups, withheld }: RuleExpression,
         user: &dyn Tables,
         outer: &Context,
     ) -> Result<PinnedExpression, QueryError> {
@@ -49,7 +49,8 @@ impl Pins<'_> {
         let (query, mentions) = self.memory.run(|| {
             let mut query = parse(&sql)?;
             if names(&query).iter().flat_map(|name| &name.0).any(|part| withheld.contains(&part.name)) {
-                query = parse("NULL")?;
+                "NULL".clone_into(&mut sql);
+                query = parse(&sql)?;
             }
             let mentions = mentions(&query, &context).map_err(|error| error.render(&sql))?;
             Ok((query, mentions))
@@ -63,7 +64,7 @@ impl Pins<'_> {
         let within = user.within(&definer);
         let reader = Reader { tables: within.as_deref().unwrap_or(user), definer: Some(&definer), user };
         let tables = self.all(mentions, reader, &context, &sql).await?;
-        Ok(PinnedExpression { query, context, tables })
+        Ok(PinnedExpression { text: sql, query, context, tables })
     }
 }
 

@@ -74,6 +74,11 @@ pub struct Rule {
     /// See journal/bugs/security-pruning-shows-in-metrics.md.
     #[serde(default)]
     sealed: bool,
+    /// Whether work may be reused beneath its filter, its masks or its view, and shared with other users although it hides
+    /// something. That makes a viewer's repeated tile several times cheaper. It is off by default, since a quick answer tells
+    /// that no hidden row has changed. Turn it on where that is no secret. See journal/reuse-beneath-filters.md.
+    #[serde(default)]
+    reuse: bool,
     /// The names of columns that mean what they mean now, although they may have passed from one column to another.
     #[serde(default)]
     reused_names: Vec<String>,
@@ -241,7 +246,8 @@ pub struct Verdict<'a>(Vec<&'a Rule>);
 
 impl Rights {
     pub fn all() -> Self {
-        let rule = Rule { allow: vec![Right::Read, Right::Write, Right::ExternalLocation], ..Rule::default() };
+        let allow = vec![Right::Read, Right::Write, Right::ExternalLocation];
+        let rule = Rule { allow, reuse: true, ..Rule::default() };
         Self(vec![vec![Candidate { rule, is_certain: true }]])
     }
 
@@ -407,6 +413,10 @@ impl Verdict<'_> {
 
     pub fn hides_nothing(&self) -> bool {
         self.0.iter().all(|rule| rule.hides_nothing())
+    }
+
+    pub fn allows_reuse(&self) -> bool {
+        self.0.iter().all(|rule| rule.reuse)
     }
 
     /// The filters and masks of all the rules, for a table with these columns. It shows no more than any one of them

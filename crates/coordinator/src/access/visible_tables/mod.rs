@@ -469,6 +469,10 @@ impl Tables for VisibleTables<'_> {
         names.iter().any(|name| self.rights.seal(name))
     }
 
+    fn allows_reuse(&self, name: &TableName) -> bool {
+        self.on_table(Right::Read, name).is_some_and(|verdict| verdict.allows_reuse())
+    }
+
     fn guards(&self) -> Option<Guards<'_>> {
         self.guards
     }

@@ -10,8 +10,8 @@ use holdfast_net::User;
 use holdfast_net::clock::wall_us;
 use holdfast_planner::{Fleet, ResultKey};
 use holdfast_protocol::{
-    Acceptance, Access, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Limits, QueryContext, QueryError, QueryId,
-    QueryLog, Record,
+    Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Limits, QueryContext, QueryError, QueryId, QueryLog,
+    Record,
 };
 use holdfast_shuffle::Page;
 use holdfast_sql::statement::guards::Guards;
@@ -58,11 +58,7 @@ impl Submissions {
             time_zone,
             limits,
             // Planning may narrow it.
-            reuse_scope: self
-                .node
-                .settings
-                .reuse_scope(&request.user, &Access::default())
-                .filter(|_| reuse != Some(false)),
+            reuse_scope: self.node.settings.reuse_scope(&request.user, true).filter(|_| reuse != Some(false)),
             timeline: self.node.ledger.timeline()?,
             disabled_optimizations: request.submission.disabled_optimizations.parse()?,
         });
@@ -108,7 +104,7 @@ impl Submissions {
         let locale = Locale(language.unwrap_or_default());
         let pinned = holdfast_sql::pin_statement(&sql, &tables, &context, locale).await?;
         let reuse_scope =
-            context.reuse_scope.as_ref().and_then(|_| self.node.settings.reuse_scope(&user, &pinned.access()));
+            context.reuse_scope.as_ref().and_then(|_| self.node.settings.reuse_scope(&user, pinned.may_share()));
         let mut context = QueryContext { reuse_scope, ..Arc::unwrap_or_clone(context) };
         let (mut planned, new_plan) =
             self.plans.reuse_or_plan(&self.node, &sql, &context, pinned, &tables, fleet).await?;

@@ -3,12 +3,13 @@
 use std::collections::HashMap;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::common::{Column, Result, internal_datafusion_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use holdfast_functions::error::not_supported;
 
 use super::barrier::{fails_on_hidden_rows, may_cross};
 use super::demand::Demand;
+use super::late_filter::picking_columns;
 use super::{SharedTable, mention_as, scan};
 use crate::optimize::{Estimate, prune_columns};
 use crate::plan::subquery::expand_marks;
@@ -24,7 +25,7 @@ pub struct Plans {
     pub root: LogicalPlan,
     /// Each reads only those before it.
     pub shared: Vec<SharedPlan>,
-    ids: ColumnIds,
+    pub(super) ids: ColumnIds,
 }
 
 /// Lets a rewrite of an optimized plan read some of its rows more than once.
@@ -61,14 +62,7 @@ impl Materializer<'_> {
         let table = SharedTable::new(plan.clone(), self.ids)?;
         table.estimate.get_or_init(|| Estimate::of(&plan));
         let (id, scan) = (table.id, scan(table, self.ids)?);
-        self.shared.push(SharedPlan {
-            id,
-            plan,
-            columns: (0..names.len()).collect(),
-            is_sealed: false,
-            substitute,
-            scan: scan.clone(),
-        });
+        self.shared.push(SharedPlan { substitute, ..SharedPlan::new(id, plan, scan.clone()) });
         Ok((id, mention_as(&scan, names)?))
     }
 
@@ -101,8 +95,10 @@ pub struct SharedPlan {
     pub is_sealed: bool,
     /// Present if it is a skew plan, which nothing mentions.
     pub substitute: Option<Substitute>,
+    /// Of a barrier: the stored columns by which it picks its rows.
+    pub(super) picking_columns: Vec<Column>,
     /// One of its mentions.
-    scan: LogicalPlan,
+    pub(super) scan: LogicalPlan,
 }
 
 /// What a skew plan may replace. See `Materializer::with_skew_plan`.
@@ -116,6 +112,11 @@ pub struct Substitute {
 }
 
 impl SharedPlan {
+    pub(super) fn new(id: u32, plan: LogicalPlan, scan: LogicalPlan) -> Self {
+        let columns = (0..plan.schema().fields().len()).collect();
+        Self { id, plan, columns, is_sealed: false, substitute: None, picking_columns: Vec::new(), scan }
+    }
+
     pub fn is_barrier(&self) -> bool {
         SharedTable::of(&self.scan).is_some_and(|table| table.is_barrier)
     }
@@ -169,9 +170,7 @@ impl Finisher {
                 if self.is_copied(table)? {
                     self.copied.insert(id, plan);
                 } else {
-                    let columns = (0..plan.schema().fields().len()).collect();
-                    let (substitute, scan) = (None, node.clone());
-                    self.materialized.push(SharedPlan { id, plan, columns, is_sealed: false, substitute, scan });
+                    self.materialized.push(SharedPlan::new(id, plan, node.clone()));
                 }
             }
             let Some(body) = self.copied.get(&table.id) else { return Ok(Transformed::no(node)) };
@@ -225,6 +224,7 @@ impl Plans {
             if shared.is_barrier() {
                 demand.retain(|position, condition| !is_sealed && may_cross(condition, &plan, position));
             }
+            let picking_columns = if shared.is_barrier() { picking_columns(&plan) } else { Vec::new() };
             let plan = match demand.condition(&shared.plan.schema().columns())? {
                 None => plan,
                 condition => optimize(build::filter(shared.plan, condition)?)?,
@@ -233,7 +233,13 @@ impl Plans {
             let plan = build::project(plan, columns.iter().map(|at| all[*at].clone()).collect(), Vec::new())?;
             let plan = if columns.len() < all.len() { prune_columns(plan)? } else { plan };
             note_wanted(&plan, &mut wanted)?;
-            kept.push(SharedPlan { plan, columns: columns.into_iter().collect(), is_sealed, ..shared });
+            kept.push(SharedPlan {
+                plan,
+                columns: columns.into_iter().collect(),
+                is_sealed,
+                picking_columns,
+                ..shared
+            });
         }
         kept.reverse();
         Ok(Self { root, shared: kept, ids: self.ids })
@@ -255,7 +261,10 @@ fn note_wanted(plan: &LogicalPlan, wanted: &mut HashMap<u32, Demand>) -> Result<
     for_each_mention(plan, |table, scan| wanted.entry(table.id).or_default().add(scan))
 }
 
-fn for_each_mention(plan: &LogicalPlan, mut visit: impl FnMut(&SharedTable, &TableScan) -> Result<()>) -> Result<()> {
+pub(super) fn for_each_mention(
+    plan: &LogicalPlan,
+    mut visit: impl FnMut(&SharedTable, &TableScan) -> Result<()>,
+) -> Result<()> {
     let visit = |node: &LogicalPlan| {
         if let (LogicalPlan::TableScan(scan), Some(table)) = (node, SharedTable::of(node)) {
             visit(table, scan)?;

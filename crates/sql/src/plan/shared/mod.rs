@@ -7,6 +7,7 @@
 mod barrier;
 mod demand;
 mod exec;
+mod late_filter;
 mod materialize;
 mod repeatable;
 

@@ -1,0 +1,156 @@
+"""Work is reused beneath row filters, masks and views where a rule allows it, and no viewer sees another's rows."""
+
+from collections.abc import Callable
+
+import duckdb
+import pytest
+
+from harness import QueryFailed, wait_until
+
+OWN = "owner = current_user"
+# Only `cat` has rows without parcels, and its total of `large` overflows.
+SALES = """SELECT ['ann', 'bob', 'cat'][1 + range % 3] AS owner, (range % 7)::int AS depot, range % 100 AS cents,
+    IF(range % 3 = 2, 0, 1 + range % 5) parcels, IF(range % 3 = 2, 1::bigint << 62, 1) AS large,
+    'card ' || range % 11 AS card FROM range(120000)"""
+DEPOTS = "SELECT range::int AS depot, range % 2 AS area FROM range(7)"
+
+
+class Viewers:
+    """Each answer is compared with DuckDB's, for the rows that its viewer may see."""
+
+    def __init__(self, cluster, security):
+        self.clients = {name: cluster.client(token=token) for name, token in security.tokens.items()}
+        self.root, self.tables = self.clients["root"], f"depots AS ({DEPOTS})"
+
+    def stats(self, user: str, sql: str, sales: str = "") -> dict:
+        """As an admin sees them. The viewer sees none."""
+        result = self.clients[user].query(sql)
+        sales = sales or f"FROM ({SALES}) WHERE owner = '{user}'"
+        assert result.rows == duckdb.sql(f"WITH {self.tables}, sales AS ({sales}) {sql}").fetchall(), (user, sql)
+        own = self.clients[user].wait_ended(result.id)["stats"]
+        assert not (own["reused_result"] or own["reused_bytes"] or own["scanned_bytes"])
+        return self.root.wait_ended(result.id)["stats"]
+
+    def until_partials_serve(self, user: str, sql: str) -> None:
+        """Another limit makes another result, of the same partial ones."""
+        limits = iter(range(1000, 10**6))
+        wait_until(lambda: self.stats(user, f"{sql} LIMIT {next(limits)}")["reused_bytes"], "partial results")
+
+
+@pytest.fixture
+def start(cluster_with_users, security, write_table, tmp_path) -> Callable[..., Viewers]:
+    def start(*rules: str, reuse: str = "shared") -> Viewers:
+        write_table("sales", SALES, row_group_rows=30_000)
+        write_table("depots", DEPOTS)
+        (access := tmp_path / "access.toml").write_text(f"rule = [{', '.join(rules)}, {{ allow = ['read'] }}]")
+        settings = {"access": access, "catalog": f"w=warehouse:{tmp_path}/warehouse", "reuse": reuse}
+        return Viewers(cluster_with_users(coordinator=settings), security)
+
+    return start
+
+
+def rule(keys: str, table: str = "sales") -> str:
+    return f'{{ table = "{table}", allow = ["read"], {keys} }}'
+
+
+FILTERED = rule(f'filter = "{OWN}", reuse = true')
+TILE = "SELECT depot, count(*), sum(cents) FROM sales GROUP BY 1 ORDER BY 1"
+
+
+def test_viewers_share_the_groups_among_which_their_filters_pick(start):
+    viewers = start(FILTERED)
+    for sql in (
+        TILE,
+        "SELECT owner, count(*), max(card) FROM sales GROUP BY 1 ORDER BY 1",
+        "SELECT count(*), sum(large), avg(cents) FROM sales WHERE cents > 10",
+        "SELECT area, min(cents), sum(cents) FROM sales JOIN depots USING (depot) GROUP BY 1 ORDER BY 1",
+    ):
+        viewers.stats("ann", sql)
+        viewers.until_partials_serve("bob", sql)
+        # Ann has never scanned for this, unless it was for all viewers.
+        stats = viewers.stats("ann", f"{sql} LIMIT 999")
+        assert stats["reused_bytes"] and not stats["reused_result"], sql
+    # A condition on the filter's column picks among the same groups, and finds none of another's.
+    for user in ("ann", "bob", "ann"):
+        viewers.stats(user, "SELECT count(*), sum(cents) FROM sales WHERE owner = 'cat'")
+
+
+def test_a_viewer_is_served_by_a_scan_that_only_another_has_asked_for(start):
+    viewers, sql = start(FILTERED), "SELECT owner, depot, sum(cents) FROM sales GROUP BY 1, 2 ORDER BY 1, 2"
+    viewers.until_partials_serve("ann", sql)
+    assert viewers.stats("bob", sql)["scanned_bytes"] == 0
+
+
+@pytest.mark.parametrize("reuse", ["shared", "account"])
+def test_no_expression_fails_on_another_viewers_row(start, reuse):
+    viewers = start(FILTERED, reuse=reuse)
+    for sql in (
+        "SELECT depot, sum(cents % parcels) FROM sales GROUP BY 1 ORDER BY 1",
+        "SELECT cents % parcels, count(*) FROM sales GROUP BY 1 ORDER BY 1",
+        "SELECT owner, count(*) FROM sales WHERE cents % parcels = 0 GROUP BY 1",
+        "SELECT owner, sum(large) FROM sales GROUP BY 1",
+        "SELECT owner, count(DISTINCT card) FROM sales GROUP BY 1",
+    ):
+        viewers.stats("ann", sql)
+        for user in ("bob", "ann"):
+            viewers.until_partials_serve(user, sql)
+
+
+def test_by_default_a_viewer_reuses_only_its_own_work(start):
+    viewers, sql = start(FILTERED, reuse="account"), "SELECT owner, count(*) FROM sales GROUP BY 1"
+    wait_until(lambda: viewers.stats("ann", sql)["reused_result"], "a reused result")
+    assert b"holdfast_reused_plans_total 0\n" not in viewers.root.request("GET", "/metrics").body
+    assert viewers.stats("bob", sql)["reused_bytes"] == 0
+
+
+@pytest.mark.parametrize("keys", ["reuse = false", "reuse = true, sealed = true"])
+def test_nothing_is_reused_unless_the_rule_allows_it(start, keys):
+    viewers = start(rule(f'filter = "{OWN}", {keys}'))
+    assert [viewers.stats(user, TILE)["reused_bytes"] for user in ("ann", "bob") * 3] == [0] * 6
+
+
+def test_work_is_named_by_its_masks(start):
+    mask = "IF(current_user = 'ann', card, 'hidden')"
+    viewers = start(rule(f'masks = {{ card = "{mask}" }}, reuse = true'))
+    sql, seen = "SELECT card, count(*) FROM sales GROUP BY 1 ORDER BY 1", {"ann": "card", "bob": "'hidden'"}
+    for user in ("ann", "bob", "ann"):
+        sales = f"SELECT {seen[user]} AS card FROM ({SALES})"
+        wait_until(lambda user=user, sales=sales: viewers.stats(user, sql, sales)["reused_result"], "a reused result")
+
+
+def test_a_changed_rule_holds_for_the_next_query(start, tmp_path):
+    viewers = start(FILTERED)
+    wait_until(lambda: viewers.stats("ann", TILE)["reused_result"], "a reused result")
+
+    def change(new: str, is_in_force: Callable[[], bool]) -> None:
+        (tmp_path / "new.toml").write_text(f"rule = [{new}]")
+        (tmp_path / "new.toml").rename(tmp_path / "access.toml")
+        wait_until(is_in_force, "the new rule")
+
+    def owners(sql: str = "SELECT DISTINCT owner FROM sales") -> list | str:
+        try:
+            return viewers.clients["ann"].query(sql, reuse=False).rows
+        except QueryFailed as error:
+            return error.code
+
+    change(rule("filter = \"owner = 'bob'\", reuse = true"), lambda: owners() == [("bob",)])
+    viewers.stats("ann", TILE, f"FROM ({SALES}) WHERE owner = 'bob'")
+    change("{ allow = [] }", lambda: owners() == "PERMISSION_DENIED")
+    with pytest.raises(QueryFailed, match="may not read"):
+        viewers.clients["ann"].query(TILE)
+
+
+def test_a_view_needs_its_readers_rule(start):
+    viewers = start("{ table = 'sales', allow = [] }", rule("reuse = true", "allowed"))
+    for view in ("allowed", "other"):
+        viewers.root.query(f"CREATE VIEW w.default.{view} AS SELECT * FROM sales WHERE {OWN}")
+    viewers.root.query("CREATE VIEW w.default.around AS TABLE w.default.other")
+
+    def reused_bytes(user: str, view: str) -> int:
+        result = viewers.clients[user].query(f"SELECT owner, count(*) FROM w.default.{view} GROUP BY 1")
+        assert result.rows == [(user, 40_000)]
+        return viewers.root.wait_ended(result.id)["stats"]["reused_bytes"]
+
+    for user in ("ann", "bob"):
+        wait_until(lambda user=user: reused_bytes(user, "allowed"), "reuse beneath the view")
+    assert not any(reused_bytes("ann", view) for view in ("other", "around") * 3)
