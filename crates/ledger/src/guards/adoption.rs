@@ -76,6 +76,7 @@ impl Ledger {
             identity.timeline = self.begin_timeline(&unended).await?.0;
         }
         self.gate.back_end.write(vec![Write::Put(keys::IDENTITY.into(), identity.encode_to_vec().into())]).await?;
+        self.gate.back_end.fence_writers().await?;
 
         // Only now may the guards let a coordinator through.
         if adoption != Adoption::Move {

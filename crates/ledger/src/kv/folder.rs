@@ -18,10 +18,12 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use bytes::Bytes;
 use holdfast_store::Held;
+use parking_lot::Mutex;
 
+use super::folder_fence::WriterFence;
 use super::{Create, Created, Kv, Pair, REPLACED, Read, Write, numbered};
 use crate::LedgerError;
-use crate::keys::PAIRING;
+use crate::keys::{PAIRING, PURGED, SEQUENCE, TIME, WITNESSED};
 
 const SCRATCH: &str = "scratch";
 /// Tells a scratch file from whatever else is in that folder.
@@ -36,6 +38,7 @@ pub struct Folder {
     /// Whether the pairing has been seen there. It is never removed.
     is_paired: Arc<AtomicBool>,
     guard: Arc<OnceLock<Pair>>,
+    writer_fence: Arc<Mutex<Option<Arc<WriterFence>>>>,
 }
 
 #[async_trait]
@@ -60,6 +63,10 @@ impl Kv for Folder {
         let _ = self.guard.set(by);
     }
 
+    async fn fence_writers(&self) -> Result<(), LedgerError> {
+        self.blocking(Self::revoke_fences).await
+    }
+
     async fn compact(&self) -> Result<(), LedgerError> {
         self.blocking(Self::remove_old_scratch).await
     }
@@ -76,7 +83,7 @@ impl Folder {
         for folder in root.ancestors().filter_map(|path| File::open(path).ok()).take(4) {
             folder.sync_all()?;
         }
-        Ok(Self { root: root.into(), is_paired: Arc::default(), guard: Arc::default() })
+        Ok(Self { root: root.into(), is_paired: Arc::default(), guard: Arc::default(), writer_fence: Arc::default() })
     }
 
     async fn blocking<T: Send + 'static>(
@@ -99,16 +106,45 @@ impl Folder {
         Ok(tokio::task::spawn_blocking(on_its_disk).await.map_err(io::Error::other)??)
     }
 
-    /// A folder has no transactions, so a process that freezes just after the check still makes this one write.
     async fn guarded<T: Send + 'static>(
         &self,
         write: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
     ) -> Result<T, LedgerError> {
-        self.blocking(move |folder| match folder.guard.get() {
-            Some(Pair { key, value }) if fs::read(folder.root.join(key))? != *value => Err(io::Error::other(REPLACED)),
-            _ => write(folder),
+        self.blocking(move |folder| {
+            let Some(Pair { key, value }) = folder.guard.get() else { return write(folder) };
+            // The fence must be older than the check, so that an adoption which the check misses revokes it.
+            let fence = folder.writer_fence()?;
+            if fs::read(folder.root.join(key))? != *value {
+                return Err(io::Error::other(REPLACED));
+            }
+            let written = write(&Self { root: fence.root().into(), ..folder.clone() });
+            // Behind a revoked fence every key seems to be absent, so the answer means nothing.
+            if fence.is_revoked() { Err(io::Error::other(REPLACED)) } else { written }
         })
         .await
+    }
+
+    fn writer_fence(&self) -> io::Result<Arc<WriterFence>> {
+        let mut current = self.writer_fence.lock();
+        match current.clone().filter(|fence| !fence.is_revoked()) {
+            Some(fence) => Ok(fence),
+            None => Ok(current.insert(Arc::new(WriterFence::new(&self.root.join(SCRATCH))?)).clone()),
+        }
+    }
+
+    fn revoke_fences(&self) -> io::Result<()> {
+        for entry in fs::read_dir(self.root.join(SCRATCH))? {
+            if let Some(fence) = Some(entry?).filter(WriterFence::is_one) {
+                if_found(fs::remove_dir_all(fence.path()))?;
+            }
+        }
+        // A mark is raised through an open file, which no fence stops, and a restore may have left that file in place.
+        for path in [SEQUENCE, TIME, WITNESSED, PURGED].map(|key| self.root.join(key)) {
+            if let Some(mark) = if_found(File::open(&path))? {
+                self.replace_by_copy(&mark, &path)?;
+            }
+        }
+        Ok(())
     }
 
     fn read_one(&self, read: Read) -> io::Result<Vec<Pair>> {
@@ -289,7 +325,8 @@ impl Folder {
             return Ok(done);
         }
         let table = path.parent().ok_or(ErrorKind::InvalidInput)?;
-        fs::create_dir_all(table)?;
+        // Making its parents too would bring a revoked fence back.
+        fs::create_dir(table).or_else(|error| if table.is_dir() { Ok(()) } else { Err(error) })?;
         sync_parent(table)?;
         operation()
     }
@@ -301,12 +338,17 @@ impl Folder {
         if_found(fs::remove_file(probe))?;
         for entry in fs::read_dir(self.root.join(SCRATCH))? {
             let entry = entry?;
-            if !entry.file_name().as_encoded_bytes().starts_with(SCRATCH_PREFIX.as_bytes()) {
+            let is_fence = WriterFence::is_one(&entry);
+            if !is_fence && !entry.file_name().as_encoded_bytes().starts_with(SCRATCH_PREFIX.as_bytes()) {
                 continue;
             }
             let Some(file) = if_found(File::open(entry.path()))? else { continue };
             let is_old = now.duration_since(file.metadata()?.modified()?).is_ok_and(|age| age > SCRATCH_LIFETIME);
             if !is_old || matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)) {
+                continue;
+            }
+            if is_fence {
+                if_found(fs::remove_dir_all(entry.path()))?;
                 continue;
             }
             // It has a real name too, and once this one is gone no reader will make that durable.
@@ -371,6 +413,49 @@ mod tests {
             std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(raise)));
             assert_eq!((length(&backup), length(&path)), (before, next.load(Relaxed)));
         }
+    }
+
+    #[tokio::test]
+    async fn a_writer_that_freezes_after_its_guard_changes_nothing_in_an_adopted_ledger() {
+        let put = |key: &str, value: &'static str| Write::Put(key.into(), value.into());
+        let late = [put("t/key", "late"), put("new/key", "late"), Write::Delete("t/key".into())];
+        for late in late.into_iter().chain([Write::Raise("t/mark".into(), 7)]).map(Some).chain([None]) {
+            let root = tempfile::tempdir().unwrap();
+            let [sleeper, adopter] = [(); 2].map(|()| Folder::open(root.path().into()).unwrap());
+            adopter.write(vec![put("cluster/identity", "old"), put("t/key", "kept")]).await.unwrap();
+            sleeper.guard_writes(Pair { key: "cluster/identity".into(), value: "old".into() });
+
+            let (woken, other) = (sleeper.clone(), adopter.clone());
+            let outcome = sleeper.guarded(move |sleeper| {
+                other.write_one(put("cluster/identity", "new")).unwrap();
+                other.revoke_fences().unwrap();
+                // Another of its threads wakes first.
+                woken.writer_fence().unwrap();
+                match late {
+                    Some(write) => sleeper.write_one(write),
+                    None => sleeper.create_fenced(Create { key: "t/manifest".into(), ..Create::default() }).map(drop),
+                }
+            });
+
+            assert!(outcome.await.is_err());
+            let found = adopter.read(vec![Read::all("t/"), Read::all("new/")]).await.unwrap();
+            assert_eq!(found.concat(), [Pair { key: "t/key".into(), value: "kept".into() }]);
+        }
+    }
+
+    #[test]
+    fn a_fence_goes_after_its_writer_and_not_before() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::open(root.path().into()).unwrap();
+        let (fence, scratch) = (WriterFence::new(&root.path().join(SCRATCH)).unwrap(), root.path().join(SCRATCH));
+        let directory = fs::read_dir(&scratch).unwrap().next().unwrap().unwrap().path();
+        File::open(directory).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        folder.remove_old_scratch().unwrap();
+        assert!(!fence.is_revoked());
+
+        drop(fence);
+        folder.remove_old_scratch().unwrap();
+        assert_eq!(fs::read_dir(scratch).unwrap().count(), 0);
     }
 
     #[test]

@@ -8,6 +8,7 @@
 
 mod etcd;
 mod folder;
+mod folder_fence;
 
 use std::sync::Arc;
 
@@ -145,6 +146,12 @@ pub trait Kv: Send + Sync {
     /// From now on, every write fails unless the key still holds this value. So a node that wakes from a pause changes
     /// nothing in a ledger that has taken the place of its own. Only the first call counts.
     fn guard_writes(&self, _by: Pair) {}
+
+    /// Fails the writes that have passed their guard and are not made yet. Call after changing the guard's key.
+    /// An [atomic](Self::is_atomic) back end has none.
+    async fn fence_writers(&self) -> Result<(), LedgerError> {
+        Ok(())
+    }
 
     /// Whether the operations of one call take effect at once, so that a refused key is never seen.
     fn is_atomic(&self) -> bool {
