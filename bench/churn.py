@@ -9,12 +9,14 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 
 Draw = random.Random
+# What a slow worker is expected to deliver, of what a healthy one does.
+SLOW_SHARE = 0.3
 
 
 @dataclass(frozen=True)
 class Fault:
-    kind: str  # "notice", "vanish", "freeze" or "cut"
-    # The length of the notice, the freeze or the cut.
+    kind: str  # "notice", "vanish", "freeze", "cut", "crawl" (30% of its CPU) or "throttle" (a thin link)
+    # How long it lasts: for a notice, until the node is taken.
     seconds: float = 0
     # How much of a notice is honoured.
     honoured: float = 1
@@ -45,6 +47,21 @@ def pool_of(slot: int) -> str:
 
 def schedule(profile: str, span: Span, seed: int) -> list[Fault]:
     return sorted(PROFILES[profile](span, Draw(f"{seed} {profile}")), key=lambda fault: fault.at)
+
+
+def ideal(faults: Iterable[Fault], workers: int, began: float, ended: float, *, from_notices: bool = False) -> float:
+    """How many times its calm time a run may take, for the workers that it had to do without.
+
+    A worker with a notice takes no new task, and `from_notices` counts it as missing.
+    """
+
+    def missing_seconds(fault: Fault) -> float:
+        since = fault.over - fault.refill if fault.kind == "notice" and not from_notices else fault.at
+        share = 1 - SLOW_SHARE if fault.kind in ("crawl", "throttle") else 1
+        return share * max(min(fault.over, ended) - max(since, began), 0)
+
+    missing = sum(missing_seconds(fault) for fault in faults if fault.role == "worker")
+    return 1 / (1 - missing / workers / (ended - began))
 
 
 def _steadily(span: Span, draw: Draw, period: float, faults: Callable[[], Iterator[Fault]]) -> Iterator[Fault]:

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import asdict, replace
 from typing import TYPE_CHECKING, Self
 
-from .churn import Fault
+from .churn import SLOW_SHARE, Fault
 
 # The machines of a large fleet lack the packages that the harness imports.
 if TYPE_CHECKING:
@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 # Long after every peer has declared a vanished node dead, its frozen process need not hold memory any more.
 BURIAL_SECONDS = 60
+CRAWL_PERIOD_SECONDS = 0.05
 
 Slot = tuple[str, int]
 
@@ -77,6 +78,9 @@ class Reclaimer:
             if fault.kind in ("freeze", "cut"):
                 self._silence(node, fault)
                 return
+            if fault.kind == "crawl":
+                self._crawl(node, time.time() + fault.seconds)
+                return
             self._take(node, fault)
             self.pause(fault.refill)
             self.nodes[slot] = self._start_node(*slot)
@@ -93,6 +97,14 @@ class Reclaimer:
             node.kill()
         else:
             node.vanish()
+
+    def _crawl(self, node: Node, until: float) -> None:
+        """It runs and rests in turn, as under a container's quota."""
+        while time.time() < until:
+            self.pause(CRAWL_PERIOD_SECONDS * SLOW_SHARE)
+            node.freeze()
+            time.sleep(CRAWL_PERIOD_SECONDS * (1 - SLOW_SHARE))
+            node.thaw()
 
     def _silence(self, node: Node, fault: Fault) -> None:
         """A cut needs the node to have a host of its own. Without one it is a freeze."""

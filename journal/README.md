@@ -112,6 +112,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Fewer writes to the ledger, and a log for each query or each coordinator](ledger-writes.md)
 - [A worker's requests to one peer are not joined](joined-requests.md)
 - [The largest query, on real machines](largest-query.md)
+- [A rehearsal of the largest query](rehearsal.md)
 - [What limits tiles: a long run, overload, many appends and more coordinators](tiles-limits.md)
 
 ## Speed

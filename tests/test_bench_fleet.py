@@ -12,29 +12,31 @@ from harness import paths
 HERE = "127.0.9.1"
 
 
+def bench(folder, *words):
+    command = [sys.executable, "-m", "bench", *words, "--out", folder / "report"]
+    return subprocess.run(command, cwd=paths.ROOT).returncode
+
+
+def machine(layout, name, words):
+    # Without site-packages, as on the machines of a fleet.
+    command = [sys.executable, "-S", "-m", "bench.fleet", layout, name, *words.split()]
+    subprocess.run(command, cwd=paths.ROOT, check=True)
+
+
 def test_a_phase_plays_its_faults_and_the_report_tells_a_wrong_answer(tmp_path):
     results, layout = tmp_path / "results", tmp_path / "layout.json"
     folders = (str(tmp_path / name) for name in ("kit", "run", "results"))
     Layout(HERE, HERE, [HERE, HERE], [HERE], [HERE], *folders, bind=HERE, copies=2).write(layout)
 
-    def bench(*words):
-        command = [sys.executable, "-m", "bench", *words, "--out", tmp_path / "report"]
-        return subprocess.run(command, cwd=paths.ROOT).returncode
-
-    def machine(words):
-        # Without site-packages, as on the machines of a fleet.
-        command = [sys.executable, "-S", "-m", "bench.fleet", layout, HERE, *words.split()]
-        subprocess.run(command, cwd=paths.ROOT, check=True)
-
-    assert bench("fleet-kit", tmp_path / "kit") == 0
+    assert bench(tmp_path, "fleet-kit", tmp_path / "kit") == 0
     try:
-        machine("up")
-        machine("workers 3")
+        machine(layout, HERE, "up")
+        machine(layout, HERE, "workers 3")
         load = "--tiles 1 --burst 3@0 --large totals --copies 2"
         faults = "--fault vanish:worker:1@1 --fault notice:coordinator:1@2"
-        machine(f"phase one --start-at {time.time() + 10} --seconds 5 --each 3 {load} {faults}")
+        machine(layout, HERE, f"phase one --start-at {time.time() + 10} --seconds 5 --each 3 {load} {faults}")
     finally:
-        machine("down")
+        machine(layout, HERE, "down")
 
     [played], [records] = read_lines(results, "faults-*"), read_lines(results, "load-*")
     assert sorted((fault["kind"], fault["role"]) for fault in played) == [
@@ -42,9 +44,34 @@ def test_a_phase_plays_its_faults_and_the_report_tells_a_wrong_answer(tmp_path):
         ("vanish", "worker"),
     ]
     assert {record["kind"] for record in records if "rows" in record} == {"tile", "burst", "totals"}
-    assert bench("fleet-report", results) == 0
+    assert bench(tmp_path, "fleet-report", results) == 0
 
     totals = next(record for record in records if record["kind"] == "totals" and "rows" in record)
     totals["rows"][0][2] += 1
     (results / "load-planted.jsonl").write_text(json.dumps(totals) + "\n")
-    assert bench("fleet-report", results) == 1
+    assert bench(tmp_path, "fleet-report", results) == 1
+
+
+def test_the_largest_query_is_set_beside_its_calm_round_and_checked(tmp_path):
+    here, results, layout = "127.0.9.2", tmp_path / "results", tmp_path / "layout.json"
+    folders = (str(tmp_path / name) for name in ("kit", "run", "results"))
+    Layout(here, here, [here], [here], [here], *folders, bind=here, copies=4, stores=[here]).write(layout)
+
+    assert bench(tmp_path, "fleet-kit", tmp_path / "kit", "--largest", "0.01") == 0
+    try:
+        machine(layout, here, "up")
+        machine(layout, here, "workers 4")
+        for name, more in (("calm", "--largest 2"), ("slow", "--largest 2 3 --slow-workers")):
+            machine(layout, here, f"phase {name} --start-at {time.time() + 5} --seconds 600 --each 4 --copies 3 {more}")
+    finally:
+        machine(layout, here, "down")
+
+    assert bench(tmp_path, "fleet-report", results) == 0
+    calm, slow = json.loads((tmp_path / "report" / "measurements.json").read_text())
+    assert (calm["answer"], slow["answer"], slow["faults of workers"]) == ("right", "right", "1 crawl, 1 throttle")
+    assert slow["when calm"] >= calm["seconds"]
+
+    [[*progress, run]] = read_lines(results, "largest-slow.jsonl")
+    run["rows"][-1][2] += 1
+    (results / "largest-slow.jsonl").write_text("".join(json.dumps(line) + "\n" for line in (*progress, run)))
+    assert bench(tmp_path, "fleet-report", results) == 1

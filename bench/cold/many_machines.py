@@ -188,7 +188,7 @@ def run_queries(options: Options) -> bool:
 
 def stored_answer(options: Options, name: str) -> Expected:
     if largest.rounds(name):
-        return largest.answer(name, stored_answer(options, "wide"))
+        return queries.largest_answer(name, stored_answer(options, "wide"))
     if (name, options.scale) == ("wide", 1000):
         # As `cold-prepare answer` gave it. To make it again takes 30 core-hours.
         _, *rows = csv.reader(Path(__file__).with_name("wide-sf1000.csv").read_text().splitlines())

@@ -66,7 +66,7 @@ class Outcome:
 def run(options: Options) -> bool:
     """The largest query, scaled down, while its fleet is replaced five times and its store is slow. Needs root."""
     tables = tpc.tables("tpch", 1)
-    expected = largest.answer(options.query, Oracle(tables).expected(queries.WIDE))
+    expected = queries.largest_answer(options.query, Oracle(tables).expected(largest.WIDE))
     outcome = Outcome()
     options.out.mkdir(parents=True, exist_ok=True)
     with contextlib.ExitStack() as stack:

@@ -7,22 +7,11 @@ from collections.abc import Iterable
 from pyarrow.parquet import FileMetaData, RowGroupMetaData
 
 from harness import tpc
+from harness.answers.compare import Expected, Run
 
 from . import largest
+from .largest import WIDE
 
-# Every line with its order, then each customer's lines in time order: two shuffles of wide rows that nothing reduces.
-WIDE = """
-SELECT o_custkey % 64 AS bucket, count(*) AS lines, sum(n * l_linenumber) AS places,
-       sum(l_extendedprice * (n % 7)) AS weighted, sum(CASE WHEN l_comment > previous THEN 1 ELSE 0 END) AS rises,
-       sum(CASE WHEN o_comment > l_comment THEN n ELSE 0 END) AS mixed,
-       sum(CASE WHEN l_shipinstruct > l_shipmode THEN n ELSE length(o_clerk) END) AS other,
-       sum((l_partkey + l_suppkey + n) % 1000) AS keys
-FROM (SELECT o_custkey, o_comment, o_clerk, l_comment, l_linenumber, l_extendedprice, l_shipinstruct, l_shipmode,
-             l_partkey, l_suppkey, row_number() OVER w AS n, lag(l_comment) OVER w AS previous
-      FROM lineitem JOIN orders ON l_orderkey = o_orderkey
-      WINDOW w AS (PARTITION BY o_custkey ORDER BY l_shipdate, l_orderkey, l_linenumber)) t
-GROUP BY 1 ORDER BY 1"""
-WIDE_ROWS = 64
 # Beyond scale 1, the rounding of a quotient decides a rank or a comparison in four more.
 UNJUDGED = {"tpch": [], "tpcds": [*tpc.ROUNDING_QUERIES["tpcds"], "q44", "q49", "q63", "q74"]}
 
@@ -49,11 +38,16 @@ def text(name: str, scale: float, suite: str = "tpch") -> str:
     if name == "wide":
         return WIDE
     if largest.rounds(name):
-        return largest.text(name, WIDE)
+        return largest.text(largest.rounds(name))
     # The specification scales the fraction of query 11.
     sql = tpc.queries("tpch")[name].replace("0.0001000000", f"{0.0001 / scale:.10f}")
     # Query 22 compares with a mean, which Trino's dialect would round to cents and DuckDB's would not.
     return sql.replace("avg(c_acctbal)", "avg(CAST(c_acctbal AS double))")
+
+
+def largest_answer(name: str, wide: Expected) -> Expected:
+    rows = largest.answer(largest.rounds(name), [row for run in wide.runs for row in run.rows])
+    return Expected([Run([row], 1) for row in rows])
 
 
 def needed_bytes(name: str, footers: Iterable[FileMetaData], suite: str = "tpch") -> int:

@@ -123,17 +123,11 @@ def _row(options: Options, began: float, timing: measure.Timing, calm: float) ->
     ended, stats = began + timing.seconds, timing.profile["stats"]
     faults = [fault for fault in _faults(options) if fault.at < ended and began < fault.over]
 
-    def ideal(missing_from) -> str:
-        """The calm time, stretched by the capacity that was missing."""
-        missing = sum(max(min(fault.over, ended) - max(missing_from(fault), began), 0) for fault in faults)
-        return f"{1 / (1 - missing / options.count / timing.seconds):.2f}"
-
     return [
         timing.engine,
         f"{timing.seconds:.1f}",
         f"{timing.seconds / calm:.2f}",
-        ideal(lambda fault: fault.over - fault.refill),
-        ideal(lambda fault: fault.at),
+        *(f"{churn.ideal(faults, options.count, began, ended, from_notices=it):.2f}" for it in (False, True)),
         *(sum(fault.kind == kind for fault in faults) for kind in ("notice", "vanish")),
         stats["tasks_rerun"],
         round(stats.get("billed_cpu_us", 1000 * stats["cpu_ms"]) / 1e6),

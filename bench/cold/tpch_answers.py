@@ -12,7 +12,7 @@ from harness import Oracle
 from harness.answers.compare import Expected
 from harness.paths import tool
 
-from . import queries
+from . import largest, queries
 from .exchange import Exchange
 from .tables import SUITES
 
@@ -172,9 +172,9 @@ def _answer_wide(machine: _Machine) -> None:
     for spent in set(folder.glob("in/*")) - set(folder.glob("in/stray-*")):
         shutil.rmtree(spent)
     machine.usual = {}
-    columns = ", ".join(sorted(set(re.findall(r"\b[lo]_\w+", queries.WIDE)) - {"o_orderkey"}))
+    columns = ", ".join(sorted(set(re.findall(r"\b[lo]_\w+", largest.WIDE)) - {"o_orderkey"}))
     lines = f"SELECT {columns} FROM my_lineitem JOIN my_orders ON l_orderkey = o_orderkey"
-    round_of_line = f"o_custkey % {queries.WIDE_ROWS} // {queries.WIDE_ROWS // WIDE_ROUNDS}"
+    round_of_line = f"o_custkey % {largest.WIDE_ROWS} // {largest.WIDE_ROWS // WIDE_ROUNDS}"
     for n in range(WIDE_ROUNDS):
         rows = machine.share(f"lines{n}", f"{lines} WHERE {round_of_line} = {n}", "o_custkey")
         # Every machine has published this round, so none still wants the last.

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import json
+import math
 import random
 import resource
 import sys
@@ -11,6 +12,7 @@ import time
 from pathlib import Path
 
 from .. import churn
+from .largest import LargestQuery, measure_ceiling
 from .layout import Layout
 from .load import Load, Mix
 from .machine import Machine
@@ -41,7 +43,14 @@ def main() -> None:
     add("--burst", default="0@0", metavar="COUNT@SECOND", help="more tiles, within 10 s")
     add("--large", nargs="*", default=[], metavar="TEMPLATE", help="such as totals, broadcast or shuffle, in turn")
     add("--copies", type=int, default=500, help="that the large queries read")
+    add("--largest", type=int, nargs="+", metavar="SCANS", help="only that query, with so many scans in each round")
+    add("--slow-workers", action="store_true", help="one has 30%% of its CPU and one a thin link, and neither is lost")
+    add = verbs.add_parser("ceiling", help="measures the store's best rate, from all workers' machines").add_argument
+    add("name")
+    add("--start-at", type=float, required=True, help="a Unix time")
     options = parser.parse_args()
+    if time.time() > vars(options).get("start_at", math.inf):
+        raise SystemExit("--start-at has passed: give a later time")
 
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -59,21 +68,27 @@ def main() -> None:
             machine.resize(options.each, options.seconds)
         case "phase":
             play_phase(machine, options)
+        case "ceiling" if machine.name in machine.layout.workers:
+            measure_ceiling(machine, options.name, options.start_at)
 
 
 def play_phase(machine: Machine, options: argparse.Namespace) -> None:
-    layout = machine.layout
+    layout, end = machine.layout, options.start_at + options.seconds
+    largest = LargestQuery(machine, options.name, options.start_at) if options.largest else None
+
+    def wait() -> None:
+        largest.wait(end) if largest else time.sleep(max(end - time.time(), 0))
 
     def play_faults() -> None:
-        played = machine.play(faults_of(layout, options), options.start_at, options.seconds)
+        played = machine.play(faults_of(layout, options), options.start_at, wait)
         with open(layout.results / f"faults-{machine.name}.jsonl", "a") as out:
             out.writelines(json.dumps(fault | {"phase": options.name}) + "\n" for fault in played)
 
-    if time.time() > options.start_at:
-        raise SystemExit("--start-at has passed: give a later time")
     faults = threading.Thread(target=play_faults)
     faults.start()
-    if machine.name == layout.client:
+    if machine.name == layout.client and largest:
+        largest.run(options.largest, options.copies, options.each * len(layout.workers), end)
+    elif machine.name == layout.client:
         burst, burst_at = map(int, options.burst.split("@"))
         rates = {"tiles": options.tiles, "ad_hoc": options.ad_hoc, "burst": burst, "burst_at": burst_at}
         mix = Mix(options.seconds, large=tuple(options.large), large_copies=options.copies, **rates)
@@ -83,8 +98,10 @@ def play_phase(machine: Machine, options: argparse.Namespace) -> None:
 
 def faults_of(layout: Layout, options: argparse.Namespace) -> list[churn.Fault]:
     """The same on every machine. A `--fault` lasts 30 s, and a node that it takes is replaced after another 30."""
-    span = churn.Span(options.each * len(layout.workers), len(layout.coordinators) - 1, options.seconds)
+    slow = ("crawl", "throttle") if options.slow_workers else ()
+    span = churn.Span(options.each * len(layout.workers) - len(slow), len(layout.coordinators) - 1, options.seconds)
     faults, draw = churn.schedule(options.profile, span, int(options.start_at)), random.Random(options.start_at)
+    faults += [churn.Fault(kind, options.seconds, slot=span.workers + n) for n, kind in enumerate(slow)]
     for text in options.fault:
         kind, role, count, at = text.replace("@", ":").split(":")
         slots = draw.sample(range(span.workers if role == "worker" else span.coordinators), int(count))

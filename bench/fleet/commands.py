@@ -18,7 +18,7 @@ from ..counters import node_metrics
 from ..figures import publish, spread, table
 from ..freight.tables import write_tables
 from ..options import Commands, Options, absolute, add_command, names
-from . import report
+from . import largest_report, report
 from .layout import Layout
 from .load import Load, Mix, Record
 from .machine import Machine
@@ -32,6 +32,7 @@ def add_commands(commands: Commands) -> None:
     add = add_command(commands, "fleet-kit", run_kit).add_argument
     add("kit", type=absolute, help="the folder to fill")
     add("--binary", type=absolute, default=paths.BINARY, help="the build to measure")
+    add("--largest", type=float, nargs="?", const=1, metavar="SCALE", help="with the tables of the largest query")
 
     add = add_command(commands, "fleet-report", run_report).add_argument
     add("results", type=absolute, help="a folder that has those of all machines below it")
@@ -46,12 +47,14 @@ def add_commands(commands: Commands) -> None:
 
 def run_kit(options: Options) -> bool:
     """Gathers the programs and the tables that each machine of a large fleet needs."""
-    _fill_kit(options.kit, options.binary)
+    _fill_kit(options.kit, options.binary, options.largest)
     return True
 
 
 def run_report(options: Options) -> bool:
     """Checks every answer of a run on a large fleet, and gives each phase's latencies and costs."""
+    if any(options.results.rglob("largest-*.jsonl")):
+        return largest_report.report(options.results, options.out)
     records = [record for file in report.read_lines(options.results, "load-*.jsonl") for record in file]
     costs = report.costs(records, report.read_lines(options.results, "meter-*.jsonl"))
     wrong = _wrong_answers(records)
@@ -127,8 +130,13 @@ def _tables() -> Path:
     return paths.build_once(paths.DATA / "freight-fleet", build)
 
 
-def _fill_kit(kit: Path, binary: Path) -> None:
-    shutil.copytree(_tables(), kit / "tables", dirs_exist_ok=True)
+def _fill_kit(kit: Path, binary: Path, largest_scale: float | None = None) -> None:
+    if largest_scale:
+        for name in ("lineitem", "orders"):
+            shutil.copytree(largest_report.tables(largest_scale) / name, kit / "tables" / name, dirs_exist_ok=True)
+        (kit / "scale").write_text(str(largest_scale))
+    else:
+        shutil.copytree(_tables(), kit / "tables", dirs_exist_ok=True)
     shutil.copy(binary, kit / "holdfast")
     shutil.copy(paths.tool("etcd"), kit / "etcd")
     go.run("build", "-o", kit / "store", Path(__file__).with_name("store.go"))

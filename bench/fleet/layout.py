@@ -30,6 +30,10 @@ class Layout:
     binary: str = "holdfast"
     # How many copies of the tables the largest queries can read.
     copies: int = 500
+    # They serve the store to the workers' machines, and keep its large objects. Without them, each machine does.
+    stores: list[str] = field(default_factory=list)
+    # For a few workers on each machine: each keeps to a core of its own, and the meter reads its metrics.
+    core_each: bool = False
     coordinator_options: list[str] = field(default_factory=list)
     worker_options: list[str] = field(
         default_factory=lambda: ["--cores", "1", "--memory", "560MiB", "--cache-disk", "256MiB"]
@@ -49,3 +53,9 @@ class Layout:
     @property
     def stable_port(self) -> int:
         return self.port + 10
+
+    def store_of(self, machine: str) -> str:
+        """The machine to which that one sends its requests to the store."""
+        if not self.stores or machine in self.stores:
+            return machine
+        return self.stores[self.workers.index(machine) % len(self.stores)] if machine in self.workers else self.names

@@ -6,7 +6,8 @@ import shutil
 import signal
 import socket
 import time
-from collections.abc import Iterable
+from collections.abc import Callable
+from dataclasses import asdict
 from pathlib import Path
 from typing import Any
 
@@ -16,13 +17,17 @@ from .layout import Layout
 from .processes import Process, Processes
 
 NODE_PORTS = 7000
+# Each second, which is 50 Mbit/s.
+THIN_LINK = "6MB"
 
 
 class Machine:
     def __init__(self, layout: Layout, name: str) -> None:
         self.layout, self.name, self._address = layout, name, socket.gethostbyname(name)
-        self.dir, self._kit = Path(os.path.expandvars(layout.dir)), Path(layout.kit).resolve()
-        self.store_url = _url("127.0.0.1" if layout.bind == "0.0.0.0" else layout.bind, layout.port)
+        self.dir, self.kit = Path(os.path.expandvars(layout.dir)), Path(layout.kit).resolve()
+        self.has_store = layout.store_of(name) == name
+        is_private = layout.bind == "0.0.0.0" and not layout.stores
+        self.store_url = _url("127.0.0.1" if is_private else layout.store_of(name), layout.port)
         store = {"AWS_ENDPOINT_URL": self.store_url, "AWS_ALLOW_HTTP": "true", "AWS_REGION": "us-east-1"}
         keys = {"AWS_ACCESS_KEY_ID": "made-up", "AWS_SECRET_ACCESS_KEY": "made-up"}
         self.processes = Processes(self.dir, {**os.environ, **store, **keys})
@@ -31,7 +36,8 @@ class Machine:
 
     def up(self) -> None:
         """Starts all but the workers."""
-        self._start_store()
+        if self.has_store:
+            self._start_store()
         for member in _positions(self.layout.etcd, self.name):
             self._start_etcd(member)
         if self.layout.coordinators[0] == self.name:
@@ -58,9 +64,18 @@ class Machine:
             else:
                 self.start_node("worker", slot)
 
-    def play(self, faults: Iterable[Fault], start_at: float, seconds: float) -> list[dict[str, Any]]:
-        """Inflicts the faults that fall on this machine's nodes, returns them, and fills every slot again."""
+    def play(self, faults: list[Fault], start_at: float, wait: Callable[[], object]) -> list[dict[str, Any]]:
+        """Inflicts the faults that fall on this machine's nodes until `wait` returns, and fills every slot again.
+
+        Returns those faults. A link is thin from the worker's start, so that fault replaces the worker beforehand.
+        """
         nodes = {(it.role, it.slot): it for role in ("worker", "coordinator") for it in self.processes.running(role)}
+        throttled = []
+        for fault in faults:
+            if fault.kind == "throttle" and (slot := (fault.role, fault.slot)) in nodes:
+                nodes[slot].kill()
+                nodes[slot] = self.start_node(*slot, "--bandwidth", THIN_LINK)
+                throttled.append(asdict(fault) | {"node": nodes[slot].id})
         first = dict(nodes)
 
         def start_node(role: str, slot: int) -> Any:
@@ -68,18 +83,19 @@ class Machine:
 
         with Reclaimer(start_node, list(nodes), burial_seconds=10) as reclaimer:
             reclaimer.start = start_at
-            reclaimer.play(faults)
-            time.sleep(max(start_at + seconds - time.time(), 0))
-        taken = {fault["node"] for fault in reclaimer.played if fault["kind"] in ("notice", "vanish")}
+            reclaimer.play(fault for fault in faults if fault.kind != "throttle")
+            wait()
+        played = throttled + reclaimer.played
+        taken = {fault["node"] for fault in played if fault["kind"] in ("notice", "vanish", "throttle")}
         for process in self.processes.running():
             if process.id in taken:
                 process.kill()
         for slot, node in reclaimer.nodes.items():
             if node.id in taken or not node.alive:
                 self.start_node(*slot)
-        return reclaimer.played
+        return played
 
-    def start_node(self, role: str, slot: int) -> Process:
+    def start_node(self, role: str, slot: int, *more: str) -> Process:
         # A replacement has another address, as on a cloud. Appending is atomic, so threads get numbers of their own.
         with open(self.dir / "starts", "ab", buffering=0) as starts:
             starts.write(b".")
@@ -87,7 +103,7 @@ class Machine:
         if role == "coordinator":
             return self._start_coordinator(role, slot, port)
         options = ["--join", self.stable_url, "--data-dir", self.dir / str(port), *self.layout.worker_options]
-        return self._start_holdfast(role, slot, port, "worker", *options)
+        return self._start_holdfast(role, slot, port, "worker", *options, *more)
 
     def _worker_slots(self, each: int) -> range:
         """Slots are dealt to the machines in turn, so a fleet of any size has those from 0."""
@@ -104,15 +120,18 @@ class Machine:
 
     def _start_holdfast(self, role: str, slot: int, port: int, verb: str, *options: object) -> Process:
         url = _url(self._address, port)
-        command = [self._kit / self.layout.binary, verb, "--listen", f"{self.layout.bind}:{port}", "--advertise", url]
+        command = [self.kit / self.layout.binary, verb, "--listen", f"{self.layout.bind}:{port}", "--advertise", url]
+        if role == "worker" and self.layout.core_each:
+            cores = sorted(os.sched_getaffinity(0))
+            command = ["taskset", "-c", str(cores[slot // len(self.layout.workers) % len(cores)]), *command]
         command += ["--store", "s3://run/1", "--allow-unauthenticated"]
         return self.processes.start(role, slot, [*command, *options], self.dir / str(port), url)
 
     def _start_store(self) -> None:
-        layout, folder = self.layout, self.dir / "store"
-        peers = (f"{socket.gethostbyname(host)}:{layout.port + 1}" for host in [layout.names, *layout.workers])
-        command = [self._kit / "store", "-listen", self.store_url.removeprefix("http://"), "-peers", ",".join(peers)]
-        command += ["-peer", f"{layout.bind}:{layout.port + 1}", "-tables", self._kit / "tables", "-dir", folder]
+        layout, folder, keepers = self.layout, self.dir / "store", self.layout.stores or self.layout.workers
+        peers = (f"{socket.gethostbyname(host)}:{layout.port + 1}" for host in [layout.names, *keepers])
+        command = [self.kit / "store", "-listen", self.store_url.removeprefix("http://"), "-peers", ",".join(peers)]
+        command += ["-peer", f"{layout.bind}:{layout.port + 1}", "-tables", self.kit / "tables", "-dir", folder]
         self.processes.start("store", 0, [*command, "-big", layout.copies], folder)
 
     def _start_etcd(self, member: int) -> None:
@@ -128,7 +147,7 @@ class Machine:
             "initial-advertise-peer-urls": peers[member],
             "initial-cluster": ",".join(f"e{n}={peer}" for n, peer in enumerate(peers)),
         }
-        command = [self._kit / "etcd", *(f"--{name}={value}" for name, value in options.items())]
+        command = [self.kit / "etcd", *(f"--{name}={value}" for name, value in options.items())]
         self.processes.start("etcd", member, command, folder, url)
 
 
