@@ -54,7 +54,7 @@ def report(results: Path, out: Path) -> bool:
         (out / f"timeline-{run['phase']}.md").write_text(_timeline(run, progress, meters, PERIOD_S) + "\n")
     if not columns:
         raise SystemExit("no run of the largest query has ended")
-    header, *rows = ([name, *(column[name] for column in columns)] for name in columns[0])
+    header, *rows = ([name, *(str(column[name]) for column in columns)] for name in columns[0])
     publish(out, [*timelines, table(header, rows), *_ceilings(results)], columns)
     return all(column["answer"] == "right" for column in columns)
 
