@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 import uuid
 from datetime import UTC, datetime, timedelta
 from email.message import Message
@@ -23,6 +24,17 @@ class MetadataService:
         # Beyond its hop limit, AWS's answer with a token never arrives.
         self.gives_token = True
         self.requires_token = True
+        # While it is false, connections end without an answer, as they do for a new pod on GKE.
+        self.is_up = True
+        # Under Workload Identity, GKE's server has no word on preemption.
+        self.has_workload_identity = False
+        # More of AWS's items, by their path below meta-data/.
+        self.items: dict[str, str] = {}
+        # Azure answers five requests in any second, and counts the others here.
+        self.throttled = 0
+        self._answered: list[float] = []
+        self._events: list[dict] = []
+        self._lock = threading.Lock()
         self._closing = threading.Event()
         self.headers_seen: set[str] = set()
         self._answer = getattr(self, f"_{cloud}")
@@ -35,11 +47,14 @@ class MetadataService:
         class Handler(BaseHTTPRequestHandler):
             def answer(self) -> None:
                 service.headers_seen.update(name.lower() for name in self.headers)
+                if not service.is_up:
+                    return
                 if self.command == "PUT" and not service.gives_token:
                     service._closing.wait()
                     return
                 url = urlsplit(self.path)
-                status, body = service._answer(f"{self.command} {url.path}", parse_qs(url.query), self.headers)
+                with service._lock:
+                    status, body = service._answer(f"{self.command} {url.path}", parse_qs(url.query), self.headers)
                 self.send_response(status)
                 self.send_header("Content-Length", str(len(body)))
                 self.end_headers()
@@ -63,6 +78,13 @@ class MetadataService:
     def give_notice(self, seconds: float) -> None:
         self._deadline = datetime.now(UTC) + timedelta(seconds=seconds)
 
+    def schedule(self, kind: str, seconds: float, duration_seconds: int = -1) -> None:
+        """Announces maintenance of this machine, in place of any that was announced before."""
+        start = datetime.now(UTC) + timedelta(seconds=seconds)
+        self._events = [_azure_event(kind, "workers_1", start) | {"DurationInSeconds": duration_seconds}]
+        event = {"Code": kind, "State": "active", "NotBefore": f"{start:%-d %b %Y %T} GMT"}
+        self.items["events/maintenance/scheduled"] = json.dumps([event])
+
     def _aws(self, request: str, _: dict, headers: Message) -> Answer:
         """IMDSv2, with tokens that expire after two uses."""
         if request == "PUT /latest/api/token":
@@ -76,6 +98,8 @@ class MetadataService:
             self._token_uses -= 1
         if request == "GET /latest/meta-data/events/recommendations/rebalance" and self.recommends_rebalance:
             return 200, json.dumps({"noticeTime": datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")})
+        if item := self.items.get(request.removeprefix("GET /latest/meta-data/")):
+            return 200, item
         if request == "GET /latest/meta-data/placement/availability-zone":
             return 200, ZONES["aws"]
         if request != "GET /latest/meta-data/spot/instance-action":
@@ -93,12 +117,19 @@ class MetadataService:
         if request != "GET /computeMetadata/v1/instance/preempted":
             return 404, ""
         self.polls += 1
+        if self.has_workload_identity:
+            return 404, "Not Found"
         return 200, "TRUE" if self._deadline else "FALSE"
 
     def _azure(self, request: str, query: dict, headers: Message) -> Answer:
         """There are always events that must not count: a neighbour's eviction, and a short freeze of our own."""
         if headers.get("Metadata") != "true" or "api-version" not in query:
             return 400, ""
+        self._answered = [at for at in self._answered if at > time.monotonic() - 1]
+        if len(self._answered) >= 5:
+            self.throttled += 1
+            return 429, ""
+        self._answered.append(time.monotonic())
         if request == "GET /metadata/instance/compute/name" and query.get("format") == ["text"]:
             return 200, "workers_1"
         if request == "GET /metadata/instance/compute/zone" and query.get("format") == ["text"]:
@@ -108,7 +139,8 @@ class MetadataService:
         self.polls += 1
         events = [("Preempt", "workers_12", datetime.now(UTC)), ("Freeze", "workers_1", datetime.now(UTC))]
         events += [("Preempt", "workers_1", self._deadline)] if self._deadline else []
-        return 200, json.dumps({"DocumentIncarnation": len(events), "Events": [_azure_event(*it) for it in events]})
+        listed = [_azure_event(*it) for it in events] + self._events
+        return 200, json.dumps({"DocumentIncarnation": len(listed), "Events": listed})
 
 
 def _azure_event(kind: str, machine: str, not_before: datetime) -> dict:

@@ -65,7 +65,10 @@ pub enum StartError {
 pub async fn run(settings: Settings) -> Result<(), StartError> {
     holdfast_memory::set_total(holdfast_memory::total_for(settings.memory, machine::memory_bytes()));
     let listener = Listener::bind(&settings.node).await?;
-    let (notice_routes, notices) = holdfast_net::notices(&settings.node)?;
+    let (notice_routes, mut notices) = holdfast_net::notices(&settings.node)?;
+    if !notices.may_join().await {
+        return Ok(());
+    }
     let address = Address::parse(&settings.store)?;
     if Address::parse(&settings.ledger).is_ok_and(|it| it.below(&address).is_some_and(|way| way.as_ref().is_empty())) {
         return Err(StartError::SharedFolder);

@@ -3,11 +3,14 @@
 use std::io;
 use std::path::PathBuf;
 
-use crate::Secret;
+use reqwest::Url;
+
+use crate::{Cloud, Secret};
 
 const DEFAULT_LISTEN: &str = "127.0.0.1:0";
 const DEFAULT_MAX_CONNECTIONS: u32 = 16_384;
 const DEFAULT_NOTICE_SECONDS: u32 = 30;
+const DEFAULT_METADATA_URL: &str = "http://169.254.169.254";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeSettings {
@@ -17,7 +20,7 @@ pub struct NodeSettings {
 
     /// The URL by which other nodes reach this one, if not the address that it listens on.
     #[arg(long, value_name = "URL")]
-    pub advertise: Option<reqwest::Url>,
+    pub advertise: Option<Url>,
 
     // Keeps strangers out, which is no gain to measure. With TLS, TPC-H took 4.32 s against 4.09
     // (journal/speed-until-0.2.md). Off so that a first try on loopback needs no set-up. Turn it on, with
@@ -71,6 +74,17 @@ pub struct NodeSettings {
     /// The length of the notice that SIGTERM stands for.
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_NOTICE_SECONDS)]
     pub notice_seconds: u32,
+
+    // Gains a drain before a reclaim. Simulated, a query of 20.6 s took 22.2 s with a notice of 5 s, and 24.1 s with
+    // none. It was not measured against a real cloud. Off because the service exists only on that cloud's machines.
+    // Turn it on there, unless something else turns a notice into SIGTERM. See journal/durability.md.
+    /// The cloud whose metadata service to ask for notices, besides SIGTERM and POST /v1/notice.
+    #[arg(long, value_name = "CLOUD")]
+    pub notice_source: Option<Cloud>,
+
+    /// Where the metadata service is.
+    #[arg(long, value_name = "URL", default_value = DEFAULT_METADATA_URL, value_parser = parse_url)]
+    pub metadata_url: Url,
 }
 
 impl Default for NodeSettings {
@@ -88,6 +102,8 @@ impl Default for NodeSettings {
             tls_name: None,
             max_connections: DEFAULT_MAX_CONNECTIONS,
             notice_seconds: DEFAULT_NOTICE_SECONDS,
+            notice_source: None,
+            metadata_url: DEFAULT_METADATA_URL.parse().expect("a URL"),
         }
     }
 }
@@ -97,6 +113,12 @@ impl NodeSettings {
     pub fn secret(&self) -> Option<&Secret> {
         self.cluster_secret.as_ref().filter(|secret| !secret.expose().is_empty())
     }
+}
+
+/// Parses a setting that is an HTTP address.
+pub fn parse_url(text: &str) -> Result<Url, String> {
+    let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.ok_or_else(|| "expected a URL such as http://HOST:PORT".into())
 }
 
 /// Why a node cannot start. Each message says what to change.

@@ -13,6 +13,7 @@ use object_store::{
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, UploadPart,
 };
 
+use crate::refusal::deny_if_lasting;
 use crate::secrets::without_secrets;
 
 /// Totals since the process started. A request that was retried counts once, and so does a listing of many pages.
@@ -84,7 +85,7 @@ fn count_failure<T>(result: Result<T>) -> Result<T> {
     {
         FAILURES.fetch_add(1, Relaxed);
     }
-    result.map_err(without_secrets)
+    result.map_err(|error| deny_if_lasting(without_secrets(error)))
 }
 
 #[derive(Debug)]

@@ -2,6 +2,8 @@
 
 use object_store::Error;
 
+use crate::refusal;
+
 /// A refusal's body may quote the request's token, and the query of its URL may be one. Of the body only the code is kept.
 pub fn without_secrets(mut error: Error) -> Error {
     if let Error::Generic { source, .. }
@@ -21,10 +23,9 @@ pub fn without_secrets(mut error: Error) -> Error {
 fn cleaned(reason: &str) -> String {
     let body = ["<?xml", "<Error"].iter().filter_map(|start| reason.find(start)).min().unwrap_or(reason.len());
     let (words, body) = reason.split_at(body);
-    // Its tags stay, since they tell the service's own refusal from a gateway's.
-    let code = body.find("<Code>").and_then(|start| body.get(start..body.find("</Code>")? + "</Code>".len()));
     let words = words.split_whitespace().map(|word| word.split_once('?').map_or(word, |(url, _)| url));
-    words.chain(code).collect::<Vec<_>>().join(" ")
+    // The code's tags stay, since they tell the service's own refusal from a gateway's.
+    words.chain(refusal::code(body)).chain(refusal::cause(body)).collect::<Vec<_>>().join(" ")
 }
 
 #[tokio::test]

@@ -14,6 +14,7 @@ use object_store::{BackoffConfig, ClientOptions, RetryConfig};
 
 use crate::answers::Question;
 use crate::hedge::{Certainty, Hedge, Hedging};
+use crate::refusal::retry_if_passing;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An object may be large, so a request is limited by how long the service says nothing, not by its duration.
@@ -131,7 +132,7 @@ impl Clients {
     }
 
     async fn read(&self, request: HttpRequest) -> Result<(Certainty, HttpResponse), HttpError> {
-        let answer = self.reads.execute(request).await?;
+        let answer = retry_if_passing(self.reads.execute(request).await?).await?;
         let will_pass = answer.status().is_server_error() || answer.status() == StatusCode::TOO_MANY_REQUESTS;
         Ok((if will_pass { Certainty::InDoubt } else { Certainty::Final }, answer))
     }
@@ -145,7 +146,8 @@ impl Clients {
             self.upload_bytes_per_s
                 .store(rate.clamp(SLOWEST_UPLOAD_BYTES_PER_SECOND, SLOW_UPLOAD_BYTES_PER_SECOND), Relaxed);
         }
-        with_whole_body(answer.map_err(timed_out)??).await
+        let (certainty, answer) = with_whole_body(answer.map_err(timed_out)??).await?;
+        Ok((certainty, retry_if_passing(answer).await?))
     }
 }
 

@@ -34,6 +34,8 @@ impl UnfinishedUploads {
     pub async fn find(url: &str, cutoff: SystemTime) -> Result<Self> {
         let address = Address::parse(url).map_err(failed)?;
         Ok(Self(match &address.volume {
+            // The library cannot sign this listing with a session, so a lifecycle rule must drop them.
+            Volume::S3(name) if s3::is_directory_bucket(name) => Found::Nothing,
             Volume::S3(name) => {
                 let bucket = s3::connect(name, Transport::new(RETRY_FOR), &Properties::default())?;
                 Found::Uploads { uploads: find_uploads(&bucket, &address.path, cutoff.into()).await?, bucket }

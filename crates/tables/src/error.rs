@@ -5,6 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use datafusion::error::DataFusionError;
 use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_store::is_lasting_refusal;
 
 pub type Result<T, E = QueryError> = std::result::Result<T, E>;
 
@@ -53,7 +54,8 @@ pub fn from_store(address: impl Display, error: object_store::Error) -> QueryErr
                 ErrorCode::PermissionDenied,
                 format!("the store refuses access to {address}: {reason}"),
             );
-            if DENIALS_OF_ONE_PLACE.iter().any(|it| reason.contains(it)) { denial } else { denial.of_credentials() }
+            let is_of_place = is_lasting_refusal(&reason) || DENIALS_OF_ONE_PLACE.iter().any(|it| reason.contains(it));
+            if is_of_place { denial } else { denial.of_credentials() }
         }
         InvalidPath { .. } => corrupt(address, error),
         _ => QueryError::new(ErrorCode::StoreUnavailable, format!("cannot reach {address}: {reason}")),

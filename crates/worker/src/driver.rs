@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use datafusion::common::human_readable_size;
 use futures::FutureExt;
-use holdfast_net::Notices;
 use holdfast_net::clock::Clock;
+use holdfast_net::{News, Notices};
 use holdfast_protocol::{AttemptId, ErrorCode, Failure, NodeId, QueryError, QueryId, Save, WorkerInfo, keys};
 use holdfast_scheduler::worker::{Action, RestoreFailure, Worker};
 use holdfast_shuffle::{HeldOutput, SaveError, ShuffleError};
@@ -15,7 +15,9 @@ use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
 
+use crate::Settings;
 use crate::attempt::Runner;
 use crate::crash::{self, Crash};
 use crate::health::{Health, Report};
@@ -24,7 +26,6 @@ use crate::memory::Guard;
 use crate::metrics::Metrics;
 use crate::queries::{Event, EventKind, Queries};
 use crate::store_use::StoreUse;
-use crate::{Settings, cloud};
 
 const TICK: Duration = Duration::from_millis(50);
 /// How long goodbyes may take to leave.
@@ -79,12 +80,12 @@ impl Driver {
         }
     }
 
-    /// Returns when the drain is over, with what is left of the notice.
+    /// Returns when the drain is over, with what is left of the notice. Cancels `may_join` once the machine is not doomed.
     pub async fn run(
         mut self,
         mut links: mpsc::Receiver<LinkEvent>,
         mut notices: Notices,
-        mut cloud: cloud::Watch,
+        may_join: &CancellationToken,
     ) -> Duration {
         let (mut ticked, mut resting) = (tokio::time::Instant::now(), false);
         while !self.drained {
@@ -94,15 +95,7 @@ impl Driver {
             tokio::select! {
                 Some(event) = links.recv() => self.on_link(event),
                 Some(event) = self.events.recv() => self.on_event(event),
-                remaining = notices.next() => self.on_notice(remaining),
-                news = cloud.next() => match news {
-                    cloud::News::Notice(remaining) => self.on_notice(remaining),
-                    cloud::News::Failing(fails) => self.machine.set_notice_source_fails(fails),
-                    cloud::News::EarlyWarning => {
-                        tracing::info!("the cloud has given an early warning");
-                        self.machine.handle_early_warning();
-                    }
-                },
+                news = notices.news() => self.on_news(news, may_join),
                 Some(resident_bytes) = self.guard.overrun() => self.on_overrun(resident_bytes),
                 Some(report) = self.health.next() => self.on_health(report),
                 () = sleep_until(ticked + pause) => {
@@ -206,6 +199,19 @@ impl Driver {
                     _ => RestoreFailure::NoRoom,
                 };
                 self.machine.handle_restore_failed(self.clock.now(), query, output, failure);
+            }
+        }
+    }
+
+    fn on_news(&mut self, news: News, may_join: &CancellationToken) {
+        match news {
+            News::Clear => may_join.cancel(),
+            News::Zone(zone) => self.queries.set_zone(self.machine.handle_zone(zone.into())),
+            News::Notice(remaining) => self.on_notice(remaining),
+            News::Failing(fails) => self.machine.set_notice_source_fails(fails),
+            News::EarlyWarning => {
+                tracing::info!("the cloud has given an early warning");
+                self.machine.handle_early_warning();
             }
         }
     }

@@ -5,7 +5,6 @@
 
 mod allowance;
 mod attempt;
-mod cloud;
 mod compression;
 mod compute;
 mod crash;
@@ -35,11 +34,13 @@ use axum::http::StatusCode;
 use axum::routing::{any, get};
 use axum::{Json, Router};
 pub use data_dir::remove_abandoned_data;
+use futures::FutureExt;
 use holdfast_net::{ApiError, Directory, Listener, SetupError, User};
 use holdfast_protocol::{ErrorCode, NodeId, Role, WorkerInfo};
 use holdfast_shuffle::Throttle;
 pub use settings::Settings;
 use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::attempt::Runner;
@@ -67,8 +68,6 @@ pub enum StartError {
     DataDir(io::Error),
     #[error("cannot start a thread: {0}")]
     Threads(io::Error),
-    #[error("cannot set up the client for --notice-source: {0}")]
-    Cloud(#[from] reqwest::Error),
     #[error("`holdfast adopt` has changed the cluster since this worker started; start it again")]
     Adopted,
 }
@@ -81,7 +80,6 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let id = NodeId::new(Role::Worker, rand::random());
     let listener = Listener::bind(&settings.node).await?;
     let (notice_routes, notices) = holdfast_net::notices(&settings.node)?;
-    let cloud = cloud::Watch::start(settings.notice_source, &settings.metadata_url)?;
     let data_dir = DataDir::lock(&settings.data_dir, id).map_err(StartError::DataDir)?;
     let sending = Throttle::new(settings.bandwidth);
     let coordinators = Coordinators::default();
@@ -100,7 +98,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         id,
         url: listener.url().into(),
         pool: settings.pool.as_str().into(),
-        zone: zone(&settings).await?.into(),
+        zone: settings.zone.as_deref().unwrap_or_default().into(),
         slots: settings.cores.get(),
         memory_bytes: settings.memory,
     };
@@ -134,10 +132,11 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
 
     tracing::info!(%id, url = listener.url(), cores = settings.cores, memory_bytes = settings.memory, "worker ready");
     holdfast_net::announce(id, listener.url());
+    let may_join = CancellationToken::new();
     let until_drained = async {
         tokio::select! {
-            time_left = driver.run(link_events, notices, cloud) => partials.hand_over(time_left).await,
-            () = discovery.run() => {}
+            time_left = driver.run(link_events, notices, &may_join) => partials.hand_over(time_left).await,
+            () = may_join.cancelled().then(|()| discovery.run()) => {}
             () = adopted.cancelled() => {}
         }
         // A reader whose answer is cut off asks again elsewhere.
@@ -145,15 +144,6 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     };
     listener.serve(router, until_drained).await;
     if adopted.is_cancelled() { Err(StartError::Adopted) } else { Ok(()) }
-}
-
-/// A worker that cannot find out works all the same.
-async fn zone(settings: &Settings) -> reqwest::Result<String> {
-    Ok(match (&settings.zone, settings.notice_source) {
-        (Some(zone), _) => zone.clone(),
-        (None, Some(cloud)) => cloud::zone(cloud, &settings.metadata_url).await?.unwrap_or_default(),
-        (None, None) => String::new(),
-    })
 }
 
 fn routes(id: NodeId, metrics: Arc<Metrics>, directory: Directory, is_under_rules: Arc<AtomicBool>) -> Router {

@@ -144,6 +144,10 @@ impl Queries {
         )
     }
 
+    pub fn set_zone(&mut self, zone: Arc<str>) {
+        self.zone = zone;
+    }
+
     pub fn start(&mut self, id: QueryId, launch: Launch) {
         let (runner, zone, reporter) = (self.runner.clone(), self.zone.clone(), self.reporter(&id));
         let (query, attempt) = (self.query(&id), launch.id);

@@ -4,13 +4,12 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use holdfast_net::NodeSettings;
+use holdfast_net::{NodeSettings, parse_url};
 use holdfast_protocol::parse_bytes;
 use holdfast_scheduler::worker;
 use holdfast_sharing::Shares;
 use reqwest::Url;
 
-use crate::cloud::Cloud;
 use crate::peers::cache::PeerCacheUse;
 
 const MIN_MEMORY_BYTES: u64 = 128 << 20;
@@ -92,17 +91,6 @@ pub struct Settings {
     #[arg(long, value_name = "NAME")]
     pub zone: Option<String>,
 
-    // Gains a drain before a reclaim. Simulated, a query of 20.6 s took 22.2 s with a notice of 5 s, and 24.1 s with
-    // none. It was not measured against a real cloud. Off because the service exists only on that cloud's machines.
-    // Turn it on there, unless something else turns a notice into SIGTERM. See journal/durability.md.
-    /// The cloud whose metadata service to ask for notices, besides SIGTERM and POST /v1/notice.
-    #[arg(long, value_name = "CLOUD")]
-    pub notice_source: Option<Cloud>,
-
-    /// Where the metadata service is.
-    #[arg(long, value_name = "URL", default_value = "http://169.254.169.254", value_parser = parse_url)]
-    pub metadata_url: Url,
-
     // Leaves some of the link to whatever else runs on the machine. The gain was not measured. Off because it can only
     // slow queries, and --compression finds a slow link by itself. Turn it on for a shared link, or to try out a slow
     // one. See journal/shuffle-network.md.
@@ -169,11 +157,6 @@ fn defaults() -> worker::Settings {
 
 fn machine_cores() -> NonZero<u32> {
     std::thread::available_parallelism().ok().and_then(|cores| cores.try_into().ok()).unwrap_or(NonZero::<u32>::MIN)
-}
-
-fn parse_url(text: &str) -> Result<Url, String> {
-    let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-    url.ok_or_else(|| "expected a URL such as http://HOST:PORT".into())
 }
 
 fn parse_memory(text: &str) -> Result<u64, String> {

@@ -4,6 +4,7 @@
 //! that would say nothing new. `owner/fleet/pulse.rs` has the coordinator's side.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_protocol::{Envelope, Load, NodeId, Rest, Risk, ToCoordinator, ToWorker};
@@ -51,6 +52,16 @@ impl Worker {
         if self.links.get(&coordinator).is_some_and(|link| link.session.id == session) {
             self.close_link(coordinator);
         }
+    }
+
+    /// Its cloud has named its zone, which counts unless it has one. Returns the zone that it has now.
+    pub fn handle_zone(&mut self, zone: Arc<str>) -> Arc<str> {
+        if self.info.zone.is_empty() && !zone.is_empty() {
+            self.info.zone = zone;
+            // Coordinators learn of it from the `Hello` of the next session.
+            self.coordinators().into_iter().for_each(|coordinator| self.close_link(coordinator));
+        }
+        self.info.zone.clone()
     }
 
     pub fn handle_message(&mut self, now: Time, coordinator: NodeId, envelope: Envelope<ToWorker>) {

@@ -1,0 +1,96 @@
+//! How often a metadata service is asked, and when it counts as failing.
+//!
+//! Azure answers five requests a second for a whole machine, and the nodes there do not know of each other. So each slows
+//! down when it is throttled and speeds up gradually, as senders on one network link do.
+
+use std::time::Duration;
+
+const SLOWER_WHEN_THROTTLED: f64 = 1.25;
+const FASTER_WHEN_ANSWERED: f64 = 0.995;
+/// Of a notice of 30 s, no more than this should go unheard.
+const LONGEST_PERIOD: Duration = Duration::from_secs(5);
+/// After so many failures in a row, the service is reported as failing.
+const FAILURES_REPORTED: u32 = 3;
+/// To be throttled now and then is normal, so this many count as one failure.
+const THROTTLES_PER_FAILURE: u32 = 5;
+
+pub struct Pace {
+    shortest: Duration,
+    period: Duration,
+    /// Since the last answer.
+    failures: u32,
+    /// Since the last answer.
+    throttles: u32,
+}
+
+impl Pace {
+    pub fn new(shortest: Duration) -> Self {
+        Self { shortest, period: shortest, failures: 0, throttles: 0 }
+    }
+
+    pub fn note_answer(&mut self) {
+        (self.failures, self.throttles) = (0, 0);
+        self.period = self.period.mul_f64(FASTER_WHEN_ANSWERED).max(self.shortest);
+    }
+
+    pub fn note_failure(&mut self, is_throttled: bool) {
+        if !is_throttled {
+            self.failures = self.failures.saturating_add(1);
+            return;
+        }
+        if self.throttles == 0 {
+            self.period = self.period.mul_f64(SLOWER_WHEN_THROTTLED).min(LONGEST_PERIOD);
+        }
+        self.throttles = self.throttles.saturating_add(1);
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.failures.saturating_add(self.throttles / THROTTLES_PER_FAILURE) >= FAILURES_REPORTED
+    }
+
+    /// After throttling it is random, so that the nodes of a machine come to ask at different moments.
+    pub fn pause(&self) -> Duration {
+        if self.throttles == 0 { self.period } else { self.period.mul_f64(rand::random_range(0.3..1.0)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Plays an hour of a machine that answers five requests in any second. Returns the share of requests that were throttled.
+    fn throttled_share(nodes: usize) -> f64 {
+        let mut paces = Vec::from_iter((0..nodes).map(|_| (Duration::ZERO, Pace::new(Duration::from_secs(1)))));
+        let (mut answered, mut throttled) = (Vec::<Duration>::new(), 0);
+        while let Some((now, pace)) = paces.iter_mut().min_by_key(|it| it.0).filter(|it| it.0.as_secs() < 3600) {
+            if answered.iter().nth_back(4).is_some_and(|at| *now - *at < Duration::from_secs(1)) {
+                throttled += 1;
+                pace.note_failure(true);
+            } else {
+                answered.push(*now);
+                pace.note_answer();
+            }
+            *now += pace.pause();
+        }
+        f64::from(throttled) / answered.len() as f64
+    }
+
+    #[test]
+    fn the_nodes_of_a_machine_share_its_rate() {
+        assert_eq!(throttled_share(5), 0.0);
+        for nodes in [6, 8, 16] {
+            let share = throttled_share(nodes);
+            assert!(share < 0.05, "{share} of the requests of {nodes} nodes");
+        }
+    }
+
+    #[test]
+    fn lasting_throttling_is_a_failure_too() {
+        let mut pace = Pace::new(Duration::from_secs(1));
+        for _ in 0..FAILURES_REPORTED * THROTTLES_PER_FAILURE {
+            assert!(!pace.is_failing());
+            pace.note_failure(true);
+        }
+        assert!(pace.is_failing());
+    }
+}
