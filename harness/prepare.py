@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from . import go
+from .kubernetes import control_plane
 from .services import emulators, hive_metastore, iceberg_rest, oidc
 from .sqllogic.corpus import corpus_files
 from .tables import spark, tpc
@@ -18,6 +19,7 @@ STEPS = [
     emulators.install_azurite,
     emulators.install_moto,
     oidc.install,
+    lambda: control_plane.can_install() and control_plane.install(),
     *(partial(go.program, name) for name in go.MODULES),
     corpus_files,
     lambda: tpc.queries("tpch"),

@@ -26,6 +26,26 @@ def test_a_bill_agrees_with_what_the_workers_did(new_cluster, tpch_on_s3, servic
     assert client.query(by_user).rows == [(pytest.approx(bill["price"]),)]
 
 
+def test_each_kind_of_machine_has_its_price(new_cluster, tpch):
+    prices = {"price_per_core_hour": 3600, "price_per_core_hour_on_demand": 3 * 3600}
+    prices |= {"price_per_million_gets": 0, "price_per_million_puts": 0}
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE | prices).start(1, 1)
+    client, spot, on_demand = cluster.client(), cluster.workers[0], cluster.add_worker(on_demand=True)
+    wait_until(lambda: client.nodes().get(on_demand.id, {}).get("on_demand"), "the worker's word")
+
+    bill = client.wait_ended(client.query(WIDE_SHUFFLE).id)["bill"]
+
+    seconds = [worker.metric("task_cpu_seconds_total") for worker in (spot, on_demand)]
+    assert min(seconds) > 0 and bill["core_seconds"] < bill["price"] < 3 * bill["core_seconds"]
+
+    def is_priced_by_kind() -> bool:
+        total = client.request("GET", "/v1/cluster/trends").json()["periods"][0]["total"]
+        slots = total["paid_slots"] + 2 * total["on_demand_slots"]
+        return total["on_demand_slots"] > 0 and total["cost"] == pytest.approx(slots * total["observed_seconds"], 0.02)
+
+    wait_until(is_priced_by_kind, "the fleet's cost")
+
+
 def test_saves_in_the_background_are_billed_too(stalled_scan):
     scan = stalled_scan("drain")
     scan.holder.notice(600)

@@ -44,6 +44,8 @@ WITH_RULES = {
     "extraVolumeMounts": [{"name": "more", "mountPath": "/etc/more"}],
     "settings": {"users": "/etc/more/users.toml"},
     "podAnnotations": {"example.org/team": "data"},
+    "podLabels": {"azure.workload.identity/use": "true"},
+    "monitoring": {"dashboardLabels": {"grafana_dashboard": "1"}},
 }
 
 
@@ -59,6 +61,63 @@ def render(**values: object) -> list[dict]:
 def test_a_bare_off_turns_reuse_off():
     settings = yaml.safe_load("reuse: off")
     assert "--reuse=off" in helm("template", "sql", values={"coordinators": {"settings": settings}})
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        {"workers": {"pools": {"spot": {"maxreplicas": 9}}}},
+        {"workers": {"defaults": {"replicas": "many"}}},
+        {"podlabels": {}},
+        {"etcd": {"bootstrap": "false"}},
+    ],
+)
+def test_a_misspelt_value_is_refused(values, capfd):
+    with pytest.raises(subprocess.CalledProcessError):
+        render(**values)
+    assert "schema" in capfd.readouterr().err
+
+
+def test_every_pod_gets_the_labels_but_none_that_would_change_its_selection():
+    resources = render(podLabels={"team": "data", "app.kubernetes.io/component": "other"})
+    specs = [it["spec"] for it in resources if it["kind"] in ("Deployment", "StatefulSet")]
+    labels = [spec["template"]["metadata"]["labels"] for spec in specs]
+    assert len(specs) == 4 and labels == [spec["selector"]["matchLabels"] | {"team": "data"} for spec in specs]
+
+
+def test_the_fallback_and_the_rights_in_kubernetes_can_be_done_without():
+    text = helm("template", "sql", values={"spot": {"fallBackToOnDemand": False}, "workers": {"manageOwnPod": False}})
+    assert not re.search("on-demand|rbac|Admission|serviceAccountToken|--pod", text)
+    # A selector of one's own stands as it is.
+    for selector in ({"holdfast/capacity": None, "lifecycle": "spot"}, {"holdfast/capacity": "cheap"}):
+        assert "affinity" not in helm("template", "sql", values={"spot": {"nodeSelector": selector}})
+
+
+def test_the_dashboard_has_sound_queries_of_metrics_that_exist(new_cluster, tpch, tmp_path):
+    panels = json.loads((CHART / "dashboard.json").read_text())["panels"]
+    queries = [target["expr"] for panel in panels for target in panel.get("targets", [])]
+    rules = [{"record": f"q{n}", "expr": it.replace("$__rate_interval", "1m")} for n, it in enumerate(queries)]
+    (tmp_path / "rules.json").write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
+    subprocess.run([paths.tool("promtool"), "check", "rules", tmp_path / "rules.json"], check=True)
+
+    cluster = new_cluster(tpch).start(1, 1)
+    cluster.client().query("SELECT count(DISTINCT l_partkey) FROM lineitem")
+
+    def missing() -> list[str]:
+        text = "".join(urllib.request.urlopen(f"{node.url}/metrics").read().decode() for node in cluster.nodes)
+        named = {name for query in queries for name in re.findall(r"holdfast_\w+", query)}
+        values = {
+            it for query in queries for choice in re.findall(r'\w=~?"([\w|]+)"', query) for it in choice.split("|")
+        }
+        labels = {it for query in queries for by in re.findall(r"by \((.*?)\)", query) for it in by.split(", ")}
+        assert len(named) > 20
+        patterns = (
+            [rf"(?m)^{name}[ {{]" for name in named] + [f'="{it}"' for it in values] + [f'{it}="' for it in labels]
+        )
+        return [pattern for pattern in patterns if not re.search(pattern, text)]
+
+    wait_until(lambda: not any("query_seconds" in it for it in missing()), "the query to be counted")
+    assert missing() == []
 
 
 def test_a_coordinator_is_told_the_memory_of_its_pod():
@@ -125,7 +184,7 @@ def test_the_chart_fits_the_schemas_of_kubernetes(values):
             assert resource["spec"] == yaml.safe_load((CHART / "alerts.yaml").read_text())
         elif resource["kind"] == "ScaledObject":
             assert resource["spec"]["scaleTargetRef"]["name"] in {other["metadata"]["name"] for other in resources}
-            assert "holdfast_wanted_workers{" in resource["spec"]["triggers"][0]["metadata"]["query"]
+            assert "holdfast_wanted_cores{" in resource["spec"]["triggers"][0]["metadata"]["query"]
         elif resource["kind"] != "PodMonitor":
             kubernetes_validate.validate(resource, "1.35", strict=True)
 
@@ -142,7 +201,7 @@ def test_the_chart_fits_the_schemas_of_kubernetes(values):
 )
 def test_the_chart_fits_notices_to_the_cloud(version, values, source, seconds):
     text = helm("template", "sql", values=values, version=version)
-    assert re.findall(r"--notice-source=(\w+)", text) == source
+    assert re.findall(r"--notice-source=(\w+)", text) == source * 3
     assert re.findall(r"--notice-seconds=(\w+)", text) == [str(seconds)] * 3
     assert text.count(f"terminationGracePeriodSeconds: {seconds + 5}\n") == 3
 

@@ -1,4 +1,4 @@
-"""Nodes take the clouds' metadata services as their documentation describes them. The services are mocks on loopback."""
+"""Nodes take the clouds' metadata services as their documentation describes them. These are mocks on loopback."""
 
 import signal
 from concurrent.futures import ThreadPoolExecutor

@@ -6,12 +6,12 @@ from dataclasses import replace
 
 import pytest
 
-from harness.client import QueryFailed
+from harness.clients.client import QueryFailed
 from harness.services.gateway import Answer, Gateway, Request
 from harness.services.s3 import BUCKET, s3_env
 
 SUM = "SELECT sum(n_nationkey * n_regionkey) FROM nation"
-RIGHT = [(617,)]
+RIGHT = [(646,)]
 
 
 def refusal(status: int, code: str, message: str = "", **headers: str) -> Answer:
@@ -46,7 +46,9 @@ def test_a_write_to_a_bucket_with_object_lock_says_what_to_set(new_cluster, s3, 
     settings = {"catalog": [f"w=warehouse:{s3.new_url()}"]}
     client = new_cluster(None, env=s3_env(gateway.url), coordinator=settings).start(1, 1).client()
     client.query("CREATE SCHEMA w.s")
-    message = "Content-MD5 OR x-amz-checksum- HTTP header is required for Put Object requests with Object Lock parameters"
+    message = (
+        "Content-MD5 OR x-amz-checksum- HTTP header is required for Put Object requests with Object Lock parameters"
+    )
     gateway.on(r"^PUT \S*\.parquet", lambda _: refusal(400, "InvalidRequest", message), math.inf)
     with pytest.raises(QueryFailed, match="AWS_CHECKSUM_ALGORITHM") as failure:
         client.query("CREATE TABLE w.s.t AS SELECT 1 AS n")
@@ -57,12 +59,11 @@ def test_a_passing_refusal_is_retried_by_a_coordinator(new_cluster, tpch_on_s3, 
     client = new_cluster(tpch_on_s3, env=s3_env(gateway.url), worker_env=s3.env).start(1, 1).client()
     refused = []
     gateway.on(r"^GET \S*/nation/", lambda it: refused.append(it) or refusal(400, "RequestTimeout"), 3)
-    assert "store_unavailable" not in str(answer := client.request("PUT", "/v1/queries/q", {"sql": SUM})).lower()
-    assert answer.status == 201 and len(refused) == 3
+    assert client.request("PUT", "/v1/queries/q", {"sql": SUM}).status == 201
+    assert len(refused) == 3 and client.result("q").rows == RIGHT
 
 
 def test_a_bucket_in_another_region_is_read_and_written(new_cluster, tpch_on_s3, services, gateway):
-    """The service behind the gateway checks each signature."""
     redirected = []
 
     def redirect(request: Request) -> Answer:
@@ -82,9 +83,10 @@ def test_a_bucket_in_another_region_is_read_and_written(new_cluster, tpch_on_s3,
 def test_a_store_in_express_one_zone_goes_with_ordinary_tables(new_cluster, tpch_on_s3, s3, gateway):
     bucket = "fast--use1-az4--x-s3"
     s3.client.create_bucket(Bucket=bucket)
+    token = "<SessionToken>t</SessionToken><Expiration>2999-01-01T00:00:00Z</Expiration>"
     keys = f"<AccessKeyId>{s3.env['AWS_ACCESS_KEY_ID']}</AccessKeyId>"
     keys += f"<SecretAccessKey>{s3.env['AWS_SECRET_ACCESS_KEY']}</SecretAccessKey>"
-    session = f"<CreateSessionResult><Credentials><SessionToken>t</SessionToken>{keys}</Credentials></CreateSessionResult>"
+    session = f"<CreateSessionResult><Credentials>{token}{keys}</Credentials></CreateSessionResult>"
     gateway.on(rf"^GET /{bucket}\?session", lambda _: Answer(200, session.encode()), math.inf)
     env = s3_env(gateway.url) | {"AWS_S3_EXPRESS": "true"}
     client = new_cluster(tpch_on_s3, store=f"s3://{bucket}/store", env=env).start(1, 1).client()

@@ -24,4 +24,6 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - run: apt-get update && apt-get install --yes python3-venv && rustup component add clippy rustfmt
+      # It installs Kubernetes' servers, without which the chart's tests on them are skipped.
+      - uses: mamba-org/setup-micromamba@v2
       - run: make test

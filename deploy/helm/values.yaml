@@ -38,7 +38,7 @@ serviceAccount:
   # To give the nodes a role in the cloud in place of keys, such as eks.amazonaws.com/role-arn.
   annotations: {}
 
-# aws, gcp, azure or none. Workers ask its metadata service for notices and for their zone. If it is empty, EKS and GKE
+# aws, gcp, azure or none. Nodes ask its metadata service for notices and for their zone. If it is empty, EKS and GKE
 # are recognized by Kubernetes' version, and any other counts as none.
 cloud: ""
 
@@ -54,6 +54,8 @@ settings:
 extraVolumes: []
 extraVolumeMounts: []
 podAnnotations: {}
+# For etcd's pods too, which read the store. Azure's Workload Identity needs azure.workload.identity/use: "true".
+podLabels: {}
 
 # Where etcd and the stable coordinators run: machines that are never reclaimed.
 stable:
@@ -65,6 +67,8 @@ spot:
   nodeSelector: {holdfast/capacity: spot}
   tolerations:
     - {key: holdfast/capacity, value: spot, effect: NoSchedule}
+  # A pod for which no spot machine has room runs on one with holdfast/capacity=on-demand. With false it waits.
+  fallBackToOnDemand: true
 
 coordinators:
   # These serve clients, and give queries to the others to own.
@@ -75,6 +79,10 @@ coordinators:
   settings: {}
 
 workers:
+  # Each worker sets its own pod's deletion cost, so that the idlest go first, and deletes that pod to return from an
+  # on-demand machine to spot. It takes a ClusterRole to read nodes, and a ValidatingAdmissionPolicy that confines each
+  # worker to its own pod. Set it to false if you may install neither. Kubernetes then picks which workers go.
+  manageOwnPod: true
   # A pool is machines that tend to be reclaimed together: one instance type in one zone. Each may override any of
   # `defaults`. To do without the pool `spot`, set it to null.
   pools:
@@ -87,11 +95,11 @@ workers:
     memoryGiB: 31
     diskGiB: 200
     replicas: 4
-    # Above `replicas`, KEDA moves between the two, following holdfast_wanted_workers in `monitoring.prometheus`.
-    # That pays only for the workers that the load needs; the gain was not measured. Off because it needs KEDA and
-    # Prometheus. Turn it on if the load varies. See journal/wanted-workers.md.
+    # Above `replicas`, which may be 0, KEDA moves between the two, following holdfast_wanted_cores in
+    # `monitoring.prometheus`. That pays only for the workers that the load needs (docs/scale.md). Off because it needs
+    # KEDA and Prometheus. Turn it on if the load varies. See journal/wanted-workers.md.
     maxReplicas: 0
-    # This pool's part of the wanted workers, if there are several pools.
+    # This pool's part of the wanted cores, if there are several pools.
     share: 1
     settings: {}
 
@@ -150,13 +158,15 @@ monitoring:
   namespace: monitoring
   # Where KEDA asks for metrics.
   prometheus: http://prometheus-operated.monitoring:9090
-  # Makes a PodMonitor and a PrometheusRule, for the Prometheus operator.
+  # Makes PodMonitors and a PrometheusRule, for the Prometheus operator.
   # They bring metrics and alerts, which is no gain to measure. Off because the chart cannot be installed with them
   # where that operator is missing. Turn it on where it runs. It has no journal entry of its own: journal/packaging.md
   # is on the chart.
   operator: false
   # By which your Prometheus selects them.
   labels: {}
+  # With labels here, such as grafana_dashboard: "1", dashboard.json is put in a ConfigMap for Grafana's sidecar to find.
+  dashboardLabels: {}
   # A secret with the key `token`: that of a user in users.toml. If the coordinators have `access` rules, give that user
   # `monitor = true`, or Prometheus gets 403 and KEDA has nothing to scale by.
   tokenSecret: holdfast-monitoring

@@ -75,29 +75,42 @@ class Pods:
         return [resource for resource in self.resources if resource["kind"] in kinds]
 
     def _prepare(self, pod: Pod, container: dict) -> tuple[list[str], dict[str, str]]:
-        fields = {"status.podIP": pod.address, "metadata.name": pod.name}
-        env = {it["name"]: fields[it["valueFrom"]["fieldRef"]["fieldPath"]] for it in container["env"]}
         maps = {it["metadata"]["name"]: it["data"] for it in self._of_kind("ConfigMap")}
-        for source in container["envFrom"]:
-            [(kind, reference)] = source.items()
-            env |= (self._secrets if kind == "secretRef" else maps)[reference["name"]]
-
-        places = {"//0.0.0.0:": f"//{pod.address}:"}
-        volumes = pod.spec.get("volumes", [])
-        files = {it["name"]: self._secrets[it["secret"]["secretName"]] for it in volumes if "secret" in it}
-        files |= {it["name"]: maps[it["configMap"]["name"]] for it in volumes if "configMap" in it}
-        for mount in container["volumeMounts"]:
-            place = places[mount["mountPath"]] = pod.folder / mount["name"]
-            place.mkdir(parents=True, exist_ok=True)
-            for key, text in files.get(mount["name"], {}).items():
-                (place / key).write_text(text)
+        places = {}
         for service in (it["metadata"]["name"] for it in self._of_kind("Service")):
             places[f"//{service}:"] = f"//{self.behind(service)[0].address}:"
             places |= {f"{member.name}.{service}:": f"{member.address}:" for member in self.behind(service)}
+        return prepare(pod, container, self._secrets, maps, places, {})
 
-        def translate(word: str) -> str:
-            word = re.sub(r"\$\((\w+)\)", lambda match: env[match[1]], word)
-            return re.sub("|".join(map(re.escape, places)), lambda match: str(places[match[0]]), word)
 
-        program, *words = [*container.get("command", [str(paths.BINARY)]), *container.get("args", [])]
-        return [paths.tool(program), *map(translate, words)], env
+def prepare(
+    pod: Pod, container: dict, secrets: dict, maps: dict, places: dict[str, str], projected: dict[str, str]
+) -> tuple[list[str], dict[str, str]]:
+    """Fills a container's volumes, and returns its command and its variables.
+
+    `places` has what replaces the names of services, and `projected` the files of a projected volume.
+    """
+    fields = {"status.podIP": pod.address, "metadata.name": pod.name}
+    env = {it["name"]: fields[it["valueFrom"]["fieldRef"]["fieldPath"]] for it in container["env"]}
+    for source in container["envFrom"]:
+        [(kind, reference)] = source.items()
+        env |= (secrets if kind == "secretRef" else maps)[reference["name"]]
+
+    places = places | {"//0.0.0.0:": f"//{pod.address}:"}
+    volumes = pod.spec.get("volumes", [])
+    files = {it["name"]: secrets[it["secret"]["secretName"]] for it in volumes if "secret" in it}
+    files |= {it["name"]: maps[it["configMap"]["name"]] for it in volumes if "configMap" in it}
+    files |= {it["name"]: projected for it in volumes if "projected" in it}
+    for mount in container["volumeMounts"]:
+        place = pod.folder / mount["name"]
+        place.mkdir(parents=True, exist_ok=True)
+        places[mount["mountPath"]] = str(place)
+        for key, text in files.get(mount["name"], {}).items():
+            (place / key).write_text(text)
+
+    def translate(word: str) -> str:
+        word = re.sub(r"\$\((\w+)\)", lambda match: env[match[1]], word)
+        return re.sub("|".join(map(re.escape, places)), lambda match: places[match[0]], word)
+
+    program, *words = [*container.get("command", [str(paths.BINARY)]), *container.get("args", [])]
+    return [paths.tool(program), *map(translate, words)], env

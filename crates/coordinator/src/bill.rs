@@ -10,7 +10,7 @@ pub struct Prices {
     #[arg(long, value_name = "PRICE", default_value_t = 0.015)]
     pub price_per_core_hour: f64,
 
-    /// What that core would cost on demand. The console compares the two.
+    /// The same on a machine that is paid for on demand. The console also compares the whole fleet's cost with it.
     #[arg(long, value_name = "PRICE", default_value_t = 0.048)]
     pub price_per_core_hour_on_demand: f64,
 
@@ -43,8 +43,14 @@ pub struct Bill {
 impl Prices {
     pub fn bill(&self, stats: &QueryStats) -> Bill {
         let QueryStats { billed_cpu_us: cpu_us, store_gets, store_puts, cross_zone_bytes, reused_bytes, .. } = *stats;
-        let price = self.of(TaskMetrics { cpu_us, store_gets, store_puts, cross_zone_bytes, ..TaskMetrics::default() });
+        let price = self.of(TaskMetrics { cpu_us, store_gets, store_puts, cross_zone_bytes, ..TaskMetrics::default() })
+            + self.surcharge(stats.on_demand_cpu_us as f64 / 3600e6);
         Bill { core_seconds: cpu_us as f64 / 1e6, store_gets, store_puts, cross_zone_bytes, reused_bytes, price }
+    }
+
+    /// What so many core-hours cost more on demand than on spot machines.
+    pub fn surcharge(&self, core_hours: f64) -> f64 {
+        core_hours * (self.price_per_core_hour_on_demand - self.price_per_core_hour)
     }
 
     pub fn of(&self, used: TaskMetrics) -> f64 {

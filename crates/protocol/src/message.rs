@@ -52,6 +52,8 @@ pub struct Load {
     pub warned: bool,
     /// Its cloud's metadata service keeps failing, so it would not hear a notice from there.
     pub notice_source_fails: bool,
+    /// Its machine is paid for on demand.
+    pub is_on_demand: bool,
     pub unsaved_bytes: u64,
     /// Bytes uploaded by drains and write-behind since the worker started.
     pub saved_bytes: u64,

@@ -27,6 +27,8 @@ pub struct QueryStats {
     pub shuffled_bytes: u64,
     /// What it is billed for. Unlike `cpu_ms`, these count every attempt of every owner, whatever came of it.
     pub billed_cpu_us: u64,
+    /// The part of `billed_cpu_us` that was spent on machines that are paid for on demand.
+    pub on_demand_cpu_us: u64,
     pub store_gets: u64,
     pub store_puts: u64,
     pub cross_zone_bytes: u64,

@@ -9,6 +9,7 @@ use futures::FutureExt;
 use holdfast_net::clock::Clock;
 use holdfast_net::{News, Notices};
 use holdfast_protocol::{AttemptId, ErrorCode, Failure, NodeId, QueryError, QueryId, Save, WorkerInfo, keys};
+use holdfast_scheduler::Time;
 use holdfast_scheduler::worker::{Action, RestoreFailure, Worker};
 use holdfast_shuffle::{HeldOutput, SaveError, ShuffleError};
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
@@ -16,6 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Settings;
 use crate::attempt::Runner;
@@ -24,6 +26,7 @@ use crate::health::{Health, Report};
 use crate::link::{LinkEvent, Outbox};
 use crate::memory::Guard;
 use crate::metrics::Metrics;
+use crate::pod::{self, PodState};
 use crate::queries::{Event, EventKind, Queries};
 use crate::store_use::StoreUse;
 
@@ -47,6 +50,10 @@ pub struct Driver {
     store: Arc<dyn ObjectStore>,
     /// Words of crashes on their way to the store.
     last_words: JoinSet<()>,
+    pod: Arc<PodState>,
+    /// When the pod was last told of the stake.
+    sampled: Time,
+    _tending_pod: AbortOnDropHandle<()>,
     drained: bool,
 }
 
@@ -62,7 +69,9 @@ impl Driver {
     ) -> Self {
         let store = runner.store.store.clone();
         let (clock, (queries, events)) = (Clock::start(), Queries::new(runner, info.zone.clone()));
-        let machine = Worker::new(info, settings.machine(), clock.now());
+        let mut machine = Worker::new(info, settings.machine(), clock.now());
+        machine.note_on_demand(settings.on_demand);
+        let pod = Arc::new(PodState::default());
         Self {
             machine,
             queries,
@@ -73,6 +82,9 @@ impl Driver {
             health,
             metrics,
             warming,
+            _tending_pod: AbortOnDropHandle::new(tokio::spawn(pod::tend(settings, pod.clone()))),
+            pod,
+            sampled: clock.now(),
             clock,
             store,
             last_words: JoinSet::new(),
@@ -242,6 +254,11 @@ impl Driver {
             self.machine.handle_measured(self.clock.now(), measurements);
         }
         self.health.handle_tick(self.queries.longest_standstill(), self.machine.fleet_size());
+        if self.clock.now::<Time>() - self.sampled >= pod::SAMPLE_EVERY {
+            self.sampled = self.clock.now();
+            self.pod.note_stake(self.machine.stake());
+            self.machine.note_on_demand(self.pod.is_on_demand());
+        }
         let running = self.queries.running();
         self.guard.set_busy(running > 0);
         self.metrics.running.set(running as i64);
@@ -336,6 +353,8 @@ impl Driver {
             Action::Disconnect { coordinator, session } => self.cut(coordinator, session),
             Action::Start { query, launch } => {
                 self.guard.set_busy(true);
+                // It may end between two samples.
+                self.pod.note_stake(1);
                 self.queries.start(query.clone(), *launch);
                 self.report_blocking(&query);
             }

@@ -21,6 +21,7 @@ mod metrics;
 mod pairing;
 mod partials;
 mod peers;
+mod pod;
 mod queries;
 mod settings;
 mod store_use;

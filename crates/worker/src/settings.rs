@@ -11,6 +11,7 @@ use holdfast_sharing::Shares;
 use reqwest::Url;
 
 use crate::peers::cache::PeerCacheUse;
+use crate::pod::PodName;
 
 const MIN_MEMORY_BYTES: u64 = 128 << 20;
 
@@ -90,6 +91,27 @@ pub struct Settings {
     /// This machine's availability zone. With --notice-source, the cloud is asked if it is not given.
     #[arg(long, value_name = "NAME")]
     pub zone: Option<String>,
+
+    /// This machine is paid for on demand, so bills price its cores at --price-per-core-hour-on-demand. With --pod, the
+    /// machine's label holdfast/capacity=on-demand says the same.
+    #[arg(long)]
+    pub on_demand: bool,
+
+    // Makes a Deployment shrink by its idlest workers, and return to spot machines. Off because it needs Kubernetes and
+    // rights there. The Helm chart turns it on. See journal/own-pod.md.
+    /// This worker's pod on Kubernetes. The worker keeps the pod's deletion cost current, so that the workers with least
+    /// to lose are removed first.
+    #[arg(long, value_name = "NAMESPACE/NAME")]
+    pub pod: Option<PodName>,
+
+    /// For --pod: the folder with the service account's `token` and `ca.crt`.
+    #[arg(long, value_name = "DIR", default_value = "/var/run/secrets/kubernetes.io/serviceaccount")]
+    pub pod_credentials: PathBuf,
+
+    /// For --pod, on an on-demand machine: about how often to look for spot machines. If there are any, the worker deletes
+    /// its pod, so that the next one can run there. With 0 it stays.
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    pub return_to_spot_seconds: u32,
 
     // Leaves some of the link to whatever else runs on the machine. The gain was not measured. Off because it can only
     // slow queries, and --compression finds a slow link by itself. Turn it on for a shared link, or to try out a slow

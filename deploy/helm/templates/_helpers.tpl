@@ -8,6 +8,32 @@ app.kubernetes.io/component: {{ . }}
 {{- end }}
 {{- end }}
 
+{{/* A pod's labels: the user's, and those by which it is selected. Takes the root and the latter. */}}
+{{- define "holdfast.podLabels" -}}
+{{ merge (fromYaml (index . 1)) ((index . 0).Values.podLabels | default dict) | toJson }}
+{{- end }}
+
+{{/* Which machines a pod may run on. A selector can only demand spot, so it becomes an affinity that prefers it. */}}
+{{- define "holdfast.machines" -}}
+{{- $key := "holdfast/capacity" }}
+{{- if and .fallBackToOnDemand (eq (get .nodeSelector $key | toString) "spot") -}}
+nodeSelector: {{ omit .nodeSelector $key | toJson }}
+tolerations: {{ dict "key" $key "value" "on-demand" "effect" "NoSchedule" | append .tolerations | toJson }}
+affinity:
+  nodeAffinity:
+    requiredDuringSchedulingIgnoredDuringExecution:
+      nodeSelectorTerms:
+        - matchExpressions: [{key: {{ $key }}, operator: In, values: [spot, on-demand]}]
+    preferredDuringSchedulingIgnoredDuringExecution:
+      - weight: 100
+        preference:
+          matchExpressions: [{key: {{ $key }}, operator: In, values: [spot]}]
+{{- else -}}
+nodeSelector: {{ toJson .nodeSelector }}
+tolerations: {{ toJson .tolerations }}
+{{- end }}
+{{- end }}
+
 {{- define "holdfast.image" -}}
 {{ required "set image.repository" .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
 {{- end }}

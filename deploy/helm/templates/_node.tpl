@@ -3,7 +3,9 @@
 {{- $values := .root.Values -}}
 {{- $isWorker := eq .role "worker" -}}
 {{- $hasRules := and (not $isWorker) (or $values.access $values.limits) -}}
-{{- $byCloud := get (dict "aws" 100 "azure" 25) (include "holdfast.cloud" .root) | default 13 -}}
+{{- $managesPod := and $isWorker $values.workers.manageOwnPod -}}
+{{- $cloud := include "holdfast.cloud" .root -}}
+{{- $byCloud := get (dict "aws" 100 "azure" 25) $cloud | default 13 -}}
 {{- $noticeSeconds := kindIs "invalid" $values.noticeSeconds | ternary $byCloud $values.noticeSeconds -}}
 {{- $common := dict
   "listen" "$(POD_IP):8080"
@@ -13,9 +15,13 @@
   "tls-cert" "/etc/holdfast/tls/tls.crt"
   "tls-key" "/etc/holdfast/tls/tls.key"
   "tls-ca" "/etc/holdfast/tls/ca.crt" -}}
+{{- if ne $cloud "none" }}{{ $_ := set $common "notice-source" $cloud }}{{ end -}}
+{{- if $managesPod -}}
+{{- $_ := set $common "pod" (print .root.Release.Namespace "/$(POD_NAME)") -}}
+{{- $_ := set $common "pod-credentials" "/var/run/secrets/kubernetes.io/serviceaccount" -}}
+{{- end -}}
 serviceAccountName: {{ include "holdfast.serviceAccount" .root }}
-nodeSelector: {{ toJson .machines.nodeSelector }}
-tolerations: {{ toJson .machines.tolerations }}
+{{ include "holdfast.machines" .machines }}
 terminationGracePeriodSeconds: {{ add $noticeSeconds 5 }}
 {{ include "holdfast.podSecurity" .root }}
 containers:
@@ -27,6 +33,10 @@ containers:
     env:
       - name: POD_IP
         valueFrom: {fieldRef: {fieldPath: status.podIP}}
+      {{- if $managesPod }}
+      - name: POD_NAME
+        valueFrom: {fieldRef: {fieldPath: metadata.name}}
+      {{- end }}
     envFrom:
       - secretRef: {name: {{ $values.secrets.environment }}}
     ports:
@@ -62,6 +72,9 @@ containers:
       - {name: users, mountPath: /etc/holdfast/users}
       - {name: tls, mountPath: /etc/holdfast/tls}
       - {name: scratch, mountPath: /scratch}
+      {{- if $managesPod }}
+      - {name: kubernetes, mountPath: /var/run/secrets/kubernetes.io/serviceaccount, readOnly: true}
+      {{- end }}
       {{- if $hasRules }}
       - {name: rules, mountPath: /etc/holdfast/rules}
       {{- end }}
@@ -72,6 +85,13 @@ volumes:
   - {name: users, secret: {secretName: {{ $values.secrets.users }}}}
   - {name: tls, secret: {secretName: {{ $values.secrets.tls }}}}
   - {name: scratch, emptyDir: {}}
+  {{- if $managesPod }}
+  - name: kubernetes
+    projected:
+      sources:
+        - serviceAccountToken: {path: token}
+        - configMap: {name: kube-root-ca.crt, items: [{key: ca.crt, path: ca.crt}]}
+  {{- end }}
   {{- if $hasRules }}
   - {name: rules, configMap: {name: {{ .root.Release.Name }}-rules}}
   {{- end }}

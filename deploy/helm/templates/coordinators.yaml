@@ -29,14 +29,20 @@ kind: Deployment
 metadata:
   name: {{ $.Release.Name }}-{{ $component }}s
 spec:
-  replicas: {{ $isStable | ternary $size.stableReplicas $size.spotReplicas }}
+  {{- $replicas := $isStable | ternary $size.stableReplicas $size.spotReplicas | int }}
+  replicas: {{ $replicas }}
   strategy:
+    {{- if and $isStable (eq $replicas 1) }}
     rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
+    {{- else }}
+    # The machines may have no room for one more, so an old one goes without waiting for its successor.
+    rollingUpdate: {maxSurge: {{ $isStable | ternary 0 1 }}, maxUnavailable: 1}
+    {{- end }}
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
     metadata:
-      labels: {{- $labels | nindent 8 }}
+      labels: {{ include "holdfast.podLabels" (list $ $labels) }}
       annotations: {{ toJson $.Values.podAnnotations }}
     spec:
       {{- include "holdfast.spread" (dict "labels" $labels "strict" $isStable) | nindent 6 }}

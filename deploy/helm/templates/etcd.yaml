@@ -32,7 +32,7 @@ spec:
     matchLabels: {{- $labels | nindent 6 }}
   template:
     metadata:
-      labels: {{- $labels | nindent 8 }}
+      labels: {{ include "holdfast.podLabels" (list . $labels) }}
     spec:
       # With these, `check-disk` reaches the store as a node does.
       serviceAccountName: {{ include "holdfast.serviceAccount" . }}

@@ -1,5 +1,5 @@
 {{- if .Values.serviceAccount.create }}
-# It has no rights in Kubernetes. It is there for a cloud to attach a role to.
+# A cloud can attach a role to it. Its only rights in Kubernetes are those of own-pod.yaml.
 apiVersion: v1
 kind: ServiceAccount
 metadata:

@@ -97,6 +97,7 @@ fn add_worker(levels: &mut Levels, worker: &WorkerView, saved_bytes_per_s: f64) 
     }
     if worker.state != NodeState::Gone {
         levels.paid_slots += slots;
+        levels.on_demand_slots += if worker.is_on_demand { slots } else { 0.0 };
         levels.unsaved_bytes += worker.unsaved_bytes as f64;
     }
     if worker.state == NodeState::Active {

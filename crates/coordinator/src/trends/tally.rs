@@ -30,6 +30,8 @@ summable! {
         busy_slots,
         /// Also those of workers that are draining, silent or set aside.
         paid_slots,
+        /// Those of them on machines that are paid for on demand.
+        on_demand_slots,
         /// Sent to a worker that has no slot free for them.
         waiting_tasks,
         dashboard_backlog_s,
@@ -117,7 +119,7 @@ impl Tally {
             counts: self.counts,
             dashboard: of(Class::Dashboard),
             adhoc: of(Class::Adhoc),
-            cost: core_hours * prices.price_per_core_hour,
+            cost: core_hours * prices.price_per_core_hour + prices.surcharge(self.integrals.on_demand_slots / 3600.0),
             cost_on_demand: core_hours * prices.price_per_core_hour_on_demand,
         }
     }

@@ -33,6 +33,7 @@ message!(QueryStats for live::QueryStats {
     shuffled_bytes: u64 = (uint64, tag = "8"),
     attempts: u64 = (uint64, tag = "9"),
     billed_cpu_us: u64 = (uint64, tag = "10"),
+    on_demand_cpu_us: u64 = (uint64, tag = "31"),
     store_gets: u64 = (uint64, tag = "11"),
     store_puts: u64 = (uint64, tag = "12"),
     cross_zone_bytes: u64 = (uint64, tag = "30"),

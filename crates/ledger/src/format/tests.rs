@@ -181,6 +181,7 @@ fn records_of_progress_and_endings_read_as_they_were_written() {
     check("progress", record(Entry::Progress(stats())));
     let billed = QueryStats { attempts: 9, billed_cpu_us: 10, store_gets: 11, store_puts: 12, ..stats() };
     check("billed", record(Entry::Progress(billed)));
+    check("billed_on_demand", record(Entry::Progress(QueryStats { on_demand_cpu_us: 4, ..billed })));
     check("recovered", record(Entry::Progress(QueryStats { recovery_attempts: 2, ..stats() })));
     let admitted = QueryStats { admitted_ms: Some(0), published_bytes: 13, ..stats() };
     check("admitted", record(Entry::Progress(admitted)));

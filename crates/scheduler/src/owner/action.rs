@@ -104,6 +104,7 @@ pub struct WorkerView {
     pub state: NodeState,
     pub set_aside: Option<Sickness>,
     pub notice_source_fails: bool,
+    pub is_on_demand: bool,
     /// Attempts of all coordinators, queued or running.
     pub attempts: u32,
     pub unsaved_bytes: u64,

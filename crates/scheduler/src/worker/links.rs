@@ -156,12 +156,13 @@ impl Worker {
                 warming: self.warming,
                 warned: self.warned,
                 notice_source_fails: self.notice_source_fails,
+                is_on_demand: self.is_on_demand,
                 unsaved_bytes: self.saver.unsaved_bytes(),
                 saved_bytes: self.saver.saved_bytes(),
                 rest: None,
             };
             let link = self.links.get_mut(&coordinator).expect("just listed");
-            let has_news = load.warming != link.told.warming
+            let has_news = (load.warming, load.is_on_demand) != (link.told.warming, link.told.is_on_demand)
                 || (total(load.others) < total(link.told.others) && total(all) < self.info.slots);
             let (waited, may_rest) = (self.now - link.last_beat, !watchers.contains(&coordinator));
             let is_due = match link.rest {

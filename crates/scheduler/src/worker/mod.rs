@@ -65,6 +65,7 @@ pub struct Worker {
     warming: bool,
     warned: bool,
     notice_source_fails: bool,
+    is_on_demand: bool,
     ticked: Time,
     /// When it last looked for news for the coordinators to which it rests.
     looked: Time,
@@ -95,6 +96,7 @@ impl Worker {
             warming: false,
             warned: false,
             notice_source_fails: false,
+            is_on_demand: false,
             ticked: now,
             looked: now,
             swept: now,
@@ -124,6 +126,11 @@ impl Worker {
     /// Sets what heartbeats say of the cloud's metadata service. It is only shown to operators.
     pub fn set_notice_source_fails(&mut self, fails: bool) {
         self.notice_source_fails = fails;
+    }
+
+    /// Notes one source's word on how the machine is paid for. Any that says on demand is believed.
+    pub fn note_on_demand(&mut self, is_on_demand: bool) {
+        self.is_on_demand |= is_on_demand;
     }
 
     /// `is_limit` says that requests have had to wait their turn for the store.
@@ -174,6 +181,19 @@ impl Worker {
     /// The attempts that are queued or running, and the outputs that are held.
     pub fn inventory_size(&self) -> (usize, usize) {
         self.queries.values().fold((0, 0), |(jobs, outputs), it| (jobs + it.jobs.len(), outputs + it.outputs.len()))
+    }
+
+    /// What its leaving would put at risk: 0 if it runs and holds nothing. Otherwise 1, and 1 more for each attempt, and for
+    /// each second of work in its attempts and in the unsaved outputs that are needed.
+    pub fn stake(&self) -> u64 {
+        let of_query = |local: &LocalQuery| {
+            let unsaved =
+                local.outputs.values().map(|held| &held.output).filter(|it| !it.saved && local.is_needed(it.id));
+            let attempts = local.jobs.values().map(|job| job.metrics.work_us() + 1_000_000);
+            attempts.chain(unsaved.map(|output| output.metrics.work_us())).sum::<u64>()
+        };
+        let work_us = self.queries.values().filter(|local| !local.is_empty()).map(of_query).reduce(u64::saturating_add);
+        work_us.map_or(0, |work_us| 1 + work_us / 1_000_000)
     }
 
     pub fn unsaved_bytes(&self) -> u64 {

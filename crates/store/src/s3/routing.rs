@@ -169,6 +169,7 @@ mod tests {
             self.asked.lock().push(request.uri().to_string());
             let is_right = request.headers()[AUTHORIZATION].to_str().unwrap().contains("/eu-west-1/s3/");
             let session = "<CreateSessionResult><Credentials><SessionToken>t</SessionToken>\
+                <Expiration>2999-01-01T00:00:00Z</Expiration>\
                 <SecretAccessKey>s</SecretAccessKey><AccessKeyId>k</AccessKeyId></Credentials></CreateSessionResult>";
             let answer = http::Response::builder().header("x-amz-bucket-region", "eu-west-1").header("ETag", "1");
             Ok(answer.status(if is_right { 200 } else { 301 }).body(session.to_owned().into()).unwrap())

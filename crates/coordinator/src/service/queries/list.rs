@@ -41,6 +41,7 @@ pub struct WorkerDetails {
     pub attempts: u32,
     pub set_aside: Option<Sickness>,
     pub notice_source_fails: bool,
+    pub on_demand: bool,
     pub unsaved_bytes: u64,
     pub saved_bytes: u64,
 }
@@ -125,7 +126,8 @@ impl Queries {
 }
 
 fn worker_node(view: WorkerView) -> Node {
-    let WorkerView { info, state, set_aside, notice_source_fails, attempts, unsaved_bytes, saved_bytes } = view;
+    let WorkerView { info, state, set_aside, notice_source_fails, is_on_demand, attempts, unsaved_bytes, saved_bytes } =
+        view;
     let (slots, memory_bytes) = (info.slots, info.memory_bytes);
     let details = NodeDetails::Worker(WorkerDetails {
         pool: info.pool,
@@ -135,6 +137,7 @@ fn worker_node(view: WorkerView) -> Node {
         attempts,
         set_aside,
         notice_source_fails,
+        on_demand: is_on_demand,
         unsaved_bytes,
         saved_bytes,
     });

@@ -28,6 +28,7 @@ impl TurnedAway {
                 state,
                 set_aside,
                 notice_source_fails: false,
+                is_on_demand: false,
                 attempts: 0,
                 unsaved_bytes: 0,
                 saved_bytes: 0,

@@ -308,6 +308,10 @@ impl Fleet {
         (loads.clone().map(|load| load.store_bytes_per_s).sum(), 2 * limited > loads.count())
     }
 
+    pub fn is_on_demand(&self, id: NodeId) -> bool {
+        self.members.get(&id).is_some_and(|member| member.occupancy.reported.is_on_demand)
+    }
+
     pub fn store_bytes_per_s(&self, id: NodeId) -> u64 {
         self.members.get(&id).map_or(0, |member| member.occupancy.reported.store_bytes_per_s)
     }
@@ -413,6 +417,7 @@ impl Fleet {
             state: self.state(member),
             set_aside: member.health.sickness.clone(),
             notice_source_fails: member.occupancy.reported.notice_source_fails,
+            is_on_demand: member.occupancy.reported.is_on_demand,
             attempts: member.occupancy.total(),
             unsaved_bytes: member.occupancy.reported.unsaved_bytes,
             saved_bytes: member.occupancy.reported.saved_bytes,

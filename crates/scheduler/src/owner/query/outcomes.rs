@@ -72,7 +72,7 @@ impl Query {
             self.workload.note(id.task.stage, before.metrics, metrics);
             self.speculation.note_progress(shared, id.task.stage, worker, metrics.minus(before.metrics));
             self.note_report(worker, id.task, metrics);
-            self.recorder.bill(metrics.minus(before.metrics));
+            self.recorder.bill(metrics.minus(before.metrics), shared.fleet.is_on_demand(worker));
             self.latency
                 .note(self.as_shown(id.task.stage, before.started, metrics.minus(before.metrics)), before.rerun);
         }
@@ -234,7 +234,7 @@ impl Query {
             }
             self.graph.note_saved(shared.now, &shared.fleet, save);
         }
-        self.recorder.bill(TaskMetrics { store_puts, ..TaskMetrics::default() });
+        self.recorder.bill(TaskMetrics { store_puts, ..TaskMetrics::default() }, false);
     }
 
     pub fn handle_failed(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId, failure: Failure) {

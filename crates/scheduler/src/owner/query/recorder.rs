@@ -105,8 +105,9 @@ impl ProfileRecorder {
         self.base.recovery_attempts += 1;
     }
 
-    pub fn bill(&mut self, used: TaskMetrics) {
+    pub fn bill(&mut self, used: TaskMetrics, is_on_demand: bool) {
         self.base.billed_cpu_us += used.cpu_us;
+        self.base.on_demand_cpu_us += if is_on_demand { used.cpu_us } else { 0 };
         self.base.store_gets += used.store_gets;
         self.base.store_puts += used.store_puts;
         self.base.cross_zone_bytes += used.cross_zone_bytes;
