@@ -228,6 +228,8 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [SQL that ends a node](hostile-sql.md)
 - [Trying it as a newcomer](first-use.md)
 - [A wheel, a client and a chart](packaging.md)
+- [Workers tend their own pods](own-pod.md)
+- [Notices and buckets, as the clouds document them](clouds-as-documented.md)
 - [The wrong store, the wrong clock, the old ledger](operator-mistakes.md)
 - [Telling a move from a copy](adopt.md)
 - [What to do with the parts of Trino's session that we lack](session-properties-and-transactions.md)

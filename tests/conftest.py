@@ -61,6 +61,7 @@ NO_REUSE_IN = {
     "test_console.py",
     "test_deploy.py",
     "test_failover.py",
+    "test_kubernetes.py",
     "test_limits.py",
     "test_lineage.py",
     "test_memory.py",

@@ -51,7 +51,7 @@ class Release:
             "store": f"file://{folder}/store",
             "tables": str(tables),
             "etcd": {"bootstrap": True, "replicas": 1},
-            "coordinators": {"stableReplicas": 1, "spotReplicas": 0, "settings": {"reuse": "off"}},
+            "coordinators": {"stableReplicas": 1, "spotReplicas": 0},
             "workers": {"defaults": {"replicas": 2, "cores": 1, "memoryGiB": 2}},
         }
 

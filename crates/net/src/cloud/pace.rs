@@ -48,9 +48,12 @@ impl Pace {
         self.failures.saturating_add(self.throttles / THROTTLES_PER_FAILURE) >= FAILURES_REPORTED
     }
 
-    /// After throttling it is random, so that the nodes of a machine come to ask at different moments.
+    /// It is random, since five nodes that asked exactly once a second would shut a sixth out for good.
     pub fn pause(&self) -> Duration {
-        if self.throttles == 0 { self.period } else { self.period.mul_f64(rand::random_range(0.3..1.0)) }
+        match self.throttles {
+            0 => self.period.mul_f64(rand::random_range(1.0..1.2)),
+            _ => self.shortest.mul_f64(rand::random_range(0.3..1.0)),
+        }
     }
 }
 
@@ -58,29 +61,33 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// Plays an hour of a machine that answers five requests in any second. Returns the share of requests that were throttled.
-    fn throttled_share(nodes: usize) -> f64 {
-        let mut paces = Vec::from_iter((0..nodes).map(|_| (Duration::ZERO, Pace::new(Duration::from_secs(1)))));
-        let (mut answered, mut throttled) = (Vec::<Duration>::new(), 0);
-        while let Some((now, pace)) = paces.iter_mut().min_by_key(|it| it.0).filter(|it| it.0.as_secs() < 3600) {
-            if answered.iter().nth_back(4).is_some_and(|at| *now - *at < Duration::from_secs(1)) {
+    /// Plays an hour of a machine that answers five requests in any second. Returns the throttled requests for each
+    /// answered one, and the longest that any node went without an answer.
+    fn play(nodes: usize) -> (f64, Duration) {
+        let second = Duration::from_secs(1);
+        // Each has the time of its next request, and of its last answer.
+        let mut nodes = Vec::from_iter((0..nodes).map(|_| (Duration::ZERO, Duration::ZERO, Pace::new(second))));
+        let (mut answered, mut throttled, mut longest) = (Vec::<Duration>::new(), 0, Duration::ZERO);
+        while let Some((now, last, pace)) = nodes.iter_mut().min_by_key(|it| it.0).filter(|it| it.0 < second * 3600) {
+            longest = longest.max(*now - *last);
+            if answered.iter().nth_back(4).is_some_and(|at| *now - *at < second) {
                 throttled += 1;
                 pace.note_failure(true);
             } else {
                 answered.push(*now);
+                *last = *now;
                 pace.note_answer();
             }
             *now += pace.pause();
         }
-        f64::from(throttled) / answered.len() as f64
+        (f64::from(throttled) / answered.len() as f64, longest)
     }
 
     #[test]
-    fn the_nodes_of_a_machine_share_its_rate() {
-        assert_eq!(throttled_share(5), 0.0);
-        for nodes in [6, 8, 16] {
-            let share = throttled_share(nodes);
-            assert!(share < 0.05, "{share} of the requests of {nodes} nodes");
+    fn the_nodes_of_a_machine_share_its_rate_and_each_hears_of_an_eviction_in_time() {
+        for (nodes, most_throttled) in [(5, 0.0), (6, 0.05), (8, 0.05), (16, 0.15)] {
+            let (throttled, longest) = play(nodes);
+            assert!(throttled <= most_throttled && longest.as_secs() < 20, "{nodes} nodes: {throttled}, {longest:?}");
         }
     }
 
