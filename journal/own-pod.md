@@ -25,7 +25,7 @@ These are the writes in an hour of the unit tests' workers:
 | Idle | 0 |
 | A short task every 7 s | 1 |
 | Busy, with a stake between 100 and 300 s | 1 |
-| One task of 8 cores that grows for the whole hour | 6 |
+| One task of 8 cores that grows for the whole hour | 5 |
 | The bound | 240, or 167 a second from 2,500 workers (calculated) |
 
 A write of the exact figure every 10 s would be 250 a second at all times.

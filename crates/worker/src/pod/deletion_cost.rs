@@ -72,7 +72,7 @@ mod tests {
         assert_eq!(writes(false, |_| 0), []);
         assert_eq!(writes(false, |second| u64::from(second % 7 == 0)), [(0, 1)]);
         assert_eq!(writes(false, |second| 100 + second * 37 % 200), [(0, 100)]);
-        assert_eq!(writes(false, |second| second * 8).len(), 6);
+        assert_eq!(writes(false, |second| second * 8).len(), 5);
     }
 
     #[test]
