@@ -6,7 +6,7 @@ fetch 2,500 outputs of 400 bytes ([where the time goes](where-the-time-goes.md))
 so at most 271 tasks ran at once. On one machine the same query took 2.5 times the CPU on 200 workers as on 25.
 
 ## The design
-Holders form groups, and neighbouring readers' partitions form ranges. For each range, one member of each group is the *merger* (`owner/query/merging.rs`).
+Holders form groups, and neighbouring readers' partitions form ranges. For each range, one member of each group is the *merger* (`owner/query/routes/mergers.rs`).
 A reader sends it the attempts that it wants and their holders. The merger fetches the range once from each, and cuts out each reader's part (`shuffle/read/merge.rs`).
 That is [a broadcast's relay](broadcast-relays.md) with a wider fetch, and it shares that one's route, its field in a launch and its record of failures.
 

@@ -127,6 +127,25 @@ def test_a_cascade_of_losses(sql, start, expected):
     assert client.result(query).rows == expected[sql]
 
 
+@pytest.mark.parametrize("reach_each_other", [True, False])
+def test_readers_get_a_long_list_of_locations_from_each_other_or_else_from_the_owner(
+    reach_each_other, new_cluster, facts, expected
+):
+    coordinator = {"split_bytes": "4MiB", "partition_bytes": "4MiB", "merge_above_holders": 1}
+    worker = {"cores": 1} if reach_each_other else {"cores": 1, "advertise": "http://127.0.0.1:9"}
+    cluster = new_cluster(facts, coordinator=coordinator | {"suspect_after_ms": 9000}, worker=worker).start(1, 4)
+    owner = cluster.coordinators[0]
+
+    def run() -> bool:
+        """A busy machine can make any relay late."""
+        relayed, failed = owner.events("list_relayed"), owner.events("list_relay_failed")
+        assert cluster.client().query(REPEATABLE, reuse=False).rows == expected[REPEATABLE]
+        relayed, failed = owner.events("list_relayed") - relayed, owner.events("list_relay_failed") - failed
+        return relayed > failed if reach_each_other else failed > 0
+
+    wait_until(run, "a list to take the expected way")
+
+
 @pytest.mark.parametrize("sabotage", ["merge-gap", "merge-twice"])
 def test_an_output_that_merging_drops_or_doubles_is_caught(sabotage, start, expected):
     cluster = start(worker={"sabotage": sabotage}, binary=paths.SABOTAGE_BINARY, suspect_after_ms=9000)

@@ -42,8 +42,8 @@ pub use log::{
     QueryLog, Record, Release, Reprieve, Segment, Usage, Waited,
 };
 pub use message::{
-    Envelope, Failure, Hold, Holder, Holding, Launch, Load, Miss, MissReason, OutputLocation, Rest, Risk, Saving,
-    ShuffleLocations, ToCoordinator, ToWorker, WorkerInfo,
+    Envelope, Failure, Hold, Holder, Holding, Launch, ListVersion, Load, Miss, MissReason, OutputLocation, Rest, Risk,
+    Saving, ShuffleLocations, ToCoordinator, ToWorker, WorkerInfo,
 };
 pub use optimization::{Optimization, OptimizationCounts, OptimizationScope, Optimizations};
 pub use output::{Bundled, Generation, Listing, Output, Pages, Save, TaskMetrics};
@@ -51,7 +51,7 @@ pub use profile::{
     AttemptEnd, AttemptSpan, Mark, MarkKind, OperatorProfile, Profile, QueryStats, StageProfile, Wait, Waits,
 };
 pub use query::{Class, Column, Durability, QueryContext, QueryState};
-pub use relays::{MergedRange, Merger, Relays};
+pub use relays::{MergedRange, Merger, RelayedList, Relays};
 pub use reuse_key::{KeyBuilder, ReuseKey};
 pub use size::{InvalidSize, parse_bytes, trino_bytes, trino_milliseconds};
 pub use stage::{Effort, ExpectedTask, Forecast, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};

@@ -1,6 +1,6 @@
 //! The encoding of shuffle locations in a message. A long list is compressed.
 //!
-//! Every worker that reads a shuffle is told of every holder, so these are most of what the owner of a wide one sends.
+//! Every worker that reads a shuffle is told of every holder, by the owner or by another reader.
 
 use std::sync::Arc;
 
@@ -23,20 +23,31 @@ impl ShuffleLocations {
         self.outputs.len() >= 128
     }
 
-    /// Returns the bytes with which a message of these locations ends.
+    /// Returns the bytes with which a message of these locations ends, which are also what a relay sends.
     pub fn encode(self: &Arc<Self>) -> Bytes {
-        #[derive(Serialize)]
-        struct Field(#[serde(serialize_with = "serialize")] Arc<ShuffleLocations>);
         codec::encode(&Field(self.clone()))
     }
+
+    pub fn decode(bytes: &[u8]) -> Result<Arc<Self>, codec::DecodeError> {
+        codec::decode(bytes).map(|Field(locations)| locations)
+    }
 }
+
+#[derive(Serialize, Deserialize)]
+struct Field(#[serde(with = "self")] Arc<ShuffleLocations>);
 
 pub(crate) fn serialize<S: Serializer>(locations: &Arc<ShuffleLocations>, serializer: S) -> Result<S::Ok, S::Error> {
     if !locations.is_long() {
         return Encoded::Plain(locations.clone()).serialize(serializer);
     }
-    let compressed = zstd::bulk::compress(&codec::encode(locations), FASTEST_LEVEL).map_err(ser::Error::custom)?;
-    Encoded::Compressed(compressed.into()).serialize(serializer)
+    Encoded::Compressed(compress(&codec::encode(locations)).map_err(ser::Error::custom)?.into()).serialize(serializer)
+}
+
+/// Adds a checksum, since a long list may pass through other workers.
+fn compress(plain: &[u8]) -> std::io::Result<Vec<u8>> {
+    let mut compressor = zstd::bulk::Compressor::new(FASTEST_LEVEL)?;
+    compressor.include_checksum(true)?;
+    compressor.compress(plain)
 }
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<ShuffleLocations>, D::Error> {
@@ -51,7 +62,7 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Attempt, Epoch, Generation, Holder, NodeId, OutputLocation, Role, StageId, ToWorker};
+    use crate::{Attempt, Epoch, Generation, Holder, ListVersion, NodeId, OutputLocation, Role, StageId, ToWorker};
 
     /// Each task has a holder of its own, with a random id and address.
     fn locations(tasks: u32) -> Arc<ShuffleLocations> {
@@ -71,8 +82,17 @@ mod tests {
             (task, Some(OutputLocation { attempt, holder: Some(task), saved: false, bundled: None }))
         };
         let (holders, outputs) = ((0..tasks).map(holder).collect(), (0..tasks).map(output).collect());
-        let (stage, history) = (StageId(1), Generation(2));
-        Arc::new(ShuffleLocations { stage, history, holders, outputs, pieces: Vec::new(), store_window: 4 })
+        let (stage, history, version, pieces) = (StageId(1), Generation(2), ListVersion::FIRST, Vec::new());
+        Arc::new(ShuffleLocations {
+            stage,
+            history,
+            version,
+            is_whole: true,
+            holders,
+            outputs,
+            pieces,
+            store_window: 4,
+        })
     }
 
     #[test]
@@ -85,6 +105,18 @@ mod tests {
             assert!(encoded.ends_with(&tail));
             assert_eq!(codec::decode::<ToWorker>(&encoded).unwrap(), message);
             assert!(codec::decode::<ToWorker>(&encoded[..encoded.len() - 1]).is_err());
+        }
+    }
+
+    #[test]
+    fn a_damaged_list_is_never_taken_for_another() {
+        let list = locations(128);
+        let encoded = list.encode();
+        assert_eq!(ShuffleLocations::decode(&encoded).unwrap(), list);
+        for at in 0..encoded.len() {
+            let mut damaged = encoded.to_vec();
+            damaged[at] ^= 4;
+            assert!(ShuffleLocations::decode(&damaged).ok().is_none_or(|it| it == list), "byte {at}");
         }
     }
 }

@@ -118,6 +118,11 @@ pub enum ToCoordinator {
         query: QueryId,
         output: AttemptId,
     },
+    /// The relay of a `FetchLocations` has not given the list.
+    LacksLocations {
+        query: QueryId,
+        stage: StageId,
+    },
     /// The worker no longer has its copy of the output, or found no good copy to restore, or no room for one.
     Dropped {
         query: QueryId,
@@ -275,6 +280,12 @@ pub enum ToWorker {
         #[serde(with = "crate::locations_codec")]
         locations: Arc<ShuffleLocations>,
     },
+    /// Like `Locations`, but the list is to be fetched from another worker.
+    FetchLocations {
+        query: QueryId,
+        epoch: Epoch,
+        list: crate::RelayedList,
+    },
     /// Stop these attempts, or drop their outputs.
     Discard {
         query: QueryId,
@@ -373,12 +384,26 @@ pub enum Hold {
     Released,
 }
 
-/// Names the winners of a stage and says where they are. A later message for the same stage and history is a patch.
+/// Names one of a stage's lists of shuffle locations. Lists may arrive in any order, and for each task the highest counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ListVersion {
+    pub epoch: Epoch,
+    pub number: u32,
+}
+
+impl ListVersion {
+    pub const FIRST: Self = Self { epoch: Epoch::FIRST, number: 0 };
+}
+
+/// Names the winners of a stage and says where they are.
 /// Under one history, any winner ever named for a task may stand in for any other, partition by partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShuffleLocations {
     pub stage: StageId,
     pub history: Generation,
+    pub version: ListVersion,
+    /// Whether it has every task, in order. If not, it is a patch.
+    pub is_whole: bool,
     pub holders: Vec<Holder>,
     /// By task index. `None`, like a task that is not listed, is being rebuilt or restored: wait for a patch.
     pub outputs: Vec<(u32, Option<OutputLocation>)>,

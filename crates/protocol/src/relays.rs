@@ -3,10 +3,11 @@
 //! They are only advice. What they pass on is a copy that names its attempt, and a reader whose relays fail asks the holders.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Holder, NodeId};
+use crate::{Holder, ListVersion, NodeId, ShuffleLocations, StageId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Relays {
@@ -35,4 +36,24 @@ pub struct MergedRange {
     /// It is 0 for an attempt that is not its task's first. Such an attempt may use a copy that is still there, but
     /// nothing is fetched for the other readers on its account, since they have probably finished.
     pub partition_reads: u32,
+}
+
+/// Says from which other reader a worker gets a long list of shuffle locations.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayedList {
+    pub stage: StageId,
+    pub version: ListVersion,
+    pub relay: Holder,
+    /// How long to wait for the relay, which may itself be waiting, before the owner is asked.
+    pub patience_ms: u32,
+}
+
+impl RelayedList {
+    pub fn names(&self, list: &ShuffleLocations) -> bool {
+        (list.stage, list.version) == (self.stage, self.version)
+    }
+
+    pub fn patience(&self) -> Duration {
+        Duration::from_millis(self.patience_ms.into())
+    }
 }

@@ -35,6 +35,8 @@ events! {
     OutputLost = "output_lost",
     OutputDoomed = "output_doomed",
     SlowHolderRelieved = "slow_holder_relieved",
+    ListRelayed = "list_relayed",
+    ListRelayFailed = "list_relay_failed",
     HolderDoubted = "holder_doubted",
     StoreCopyLost = "store_copy_lost",
     OutputRestored = "output_restored",

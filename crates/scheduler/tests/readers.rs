@@ -30,6 +30,8 @@ impl Reader {
         };
         self.locations.apply(&Arc::new(ShuffleLocations {
             store_window: 64,
+            version: holdfast_protocol::ListVersion::FIRST,
+            is_whole: false,
             stage: StageId(0),
             history: Generation(0),
             holders: Vec::new(),
@@ -72,5 +74,30 @@ fn a_reader_goes_back_to_the_whole_output_only_if_it_is_equally_far_in_all_piece
         if can_go_back {
             reader.asks_for(&[(None, 2..4)]);
         }
+    }
+}
+
+#[test]
+fn lists_of_locations_add_up_to_the_same_in_any_order() {
+    // Each list names attempts of its own number. Those of `cut` have two pieces.
+    let list = |number, tasks: &[u32], cut: &[u32]| {
+        let (epoch, stage, history) = (Epoch::FIRST, StageId(0), Generation(0));
+        let at = OutputLocation { attempt: Attempt { epoch, number }, holder: None, saved: true, bundled: None };
+        let outputs = tasks.iter().map(|task| (*task, (!cut.contains(task)).then_some(at))).collect();
+        let pieces = cut.iter().map(|&task| (task, vec![at; 2])).collect();
+        let (version, is_whole, holders) = (holdfast_protocol::ListVersion { epoch, number }, tasks.len() == 3, vec![]);
+        Arc::new(ShuffleLocations { stage, history, version, is_whole, holders, outputs, pieces, store_window: number })
+    };
+    let lists = [list(1, &[0], &[0]), list(2, &[0, 1, 2], &[1]), list(3, &[1, 2], &[]), list(4, &[2], &[2])];
+    let orders = (0..256).map(|digits| [0, 2, 4, 6].map(|shift| digits >> shift & 3));
+    for order in orders.filter(|order| (0..4).all(|at| order.contains(&at))) {
+        let mut locations = Locations::default();
+        order.iter().for_each(|&at: &usize| locations.apply(&lists[at]));
+        let mut progress = Progress::new(StageId(0), &Read { producers: 0..3, partitions: 0..1 });
+        progress.follow(&locations).unwrap().into_iter().for_each(|source| progress.resume(source));
+        let wants = std::iter::from_fn(|| progress.next_store_fetch()).flat_map(|it| it.wants);
+        let read = Vec::from_iter(wants.map(|want| (want.source(), want.output.attempt.number)));
+        assert_eq!(read, [((0, None), 2), ((1, None), 3), ((2, Some(0)), 4), ((2, Some(1)), 4)], "{order:?}");
+        assert_eq!(locations.store_window(), 4);
     }
 }

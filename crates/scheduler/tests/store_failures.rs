@@ -24,6 +24,8 @@ impl Reader {
         let mut locations = Locations::default();
         locations.apply(&Arc::new(ShuffleLocations {
             store_window: 64,
+            version: holdfast_protocol::ListVersion::FIRST,
+            is_whole: false,
             stage: StageId(0),
             history: Generation(0),
             holders: Vec::new(),

@@ -109,6 +109,8 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
     let (holders, history) = (vec![Holder { id: me, url: "".into(), zone: "".into() }], Generation(0));
     known.apply(&Arc::new(ShuffleLocations {
         store_window: 64,
+        version: holdfast_protocol::ListVersion::FIRST,
+        is_whole: false,
         pieces: Vec::new(),
         stage,
         history,

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::{AttemptId, ToWorker};
+use holdfast_protocol::{AttemptId, ShuffleLocations, ToWorker};
 use holdfast_scheduler::owner::Scheduler;
 
 use crate::world::{Event, QueryIndex, World};
@@ -93,14 +93,16 @@ impl Measures {
 pub fn wire_bytes(order: &ToWorker) -> u64 {
     let payload = match order {
         ToWorker::Launch { .. } => 4000,
-        ToWorker::Locations { locations, .. } if locations.is_long() => {
-            locations.outputs.len() * 6 + locations.holders.len() * 16
-        }
-        ToWorker::Locations { locations, .. } => locations.outputs.len() * 12 + locations.holders.len() * 32,
+        ToWorker::Locations { locations, .. } => list_bytes(locations) as usize,
         ToWorker::AskInventory { queries, .. } => queries.len() * 40,
         _ => 0,
     };
     payload as u64 + 100
+}
+
+pub fn list_bytes(list: &ShuffleLocations) -> u64 {
+    let plain = list.outputs.len() * 12 + list.holders.len() * 32;
+    (if list.is_long() { plain / 2 } else { plain }) as u64
 }
 
 impl World {

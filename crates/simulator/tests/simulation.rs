@@ -21,7 +21,10 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     // No disk fills here, and the test of a strained store requires that some do.
     // No task here comes to its last try beside blocked readers, and `rebuild-beside-blocked-readers.txt` requires that.
     // No link is thin here, and the test of slow workers requires that holders are relieved.
+    // No fleet here is large enough to relay lists of locations, and the test of merged shuffles requires that.
     let elsewhere = [
+        Event::ListRelayed,
+        Event::ListRelayFailed,
         Event::SlowHolderRelieved,
         Event::BlockedAttemptShed,
         Event::OutputEvicted,
@@ -132,6 +135,7 @@ fn the_promises_hold_when_shuffles_are_merged() {
         let summary = fuzz::run_seeds(0..750, Options { mix, zones, merging: true, ..Options::default() });
         assert_eq!(summary.violations, []);
         assert!(summary.merged_outputs > 0);
+        assert!(summary.counters.get(Event::ListRelayed) > 0 && summary.counters.get(Event::ListRelayFailed) > 0);
     }
 }
 

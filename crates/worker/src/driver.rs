@@ -163,6 +163,8 @@ impl Driver {
             EventKind::Ended(attempt, Err(failure)) => self.fail(query, attempt, failure),
             EventKind::Saved(outputs, outcome) => self.on_saved(query, outputs, outcome),
             EventKind::Restored(output, outcome) => self.on_restored(query, output, outcome),
+            EventKind::List(_, Some(locations)) => self.queries.patch(query, &locations),
+            EventKind::List(stage, None) => self.machine.handle_lacking_locations(now, query, stage),
             EventKind::Missing(misses) => {
                 tracing::info!(%query, count = misses.len(), first = ?misses.first(), "inputs are missing");
                 self.metrics.misses.inc_by(misses.len() as u64);
@@ -364,6 +366,7 @@ impl Driver {
             Action::Allow { query, attempt, result_bytes } => self.queries.allow(&query, attempt, result_bytes),
             Action::Discard { query, attempt } => self.queries.discard(&query, attempt),
             Action::Locations { query, locations } => self.queries.patch(&query, &locations),
+            Action::FetchLocations { query, list } => self.queries.fetch_locations(&query, list),
             Action::Save { query, outputs } => self.queries.save(&query, outputs),
             Action::RecordCrash { query, attempt } => self.record_crash(&query, attempt),
             Action::Restore { query, outputs, partitions } => self.queries.restore(&query, outputs, partitions),

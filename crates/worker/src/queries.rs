@@ -9,7 +9,7 @@ use datafusion::execution::memory_pool::MemoryPool;
 use holdfast_exec::{SharedBuilds, read_ahead};
 use holdfast_protocol::{
     AttemptId, ExpectedTask, Failure, Forecast, Generation, Holder, Lane, Launch, Miss, Output, QueryContext, QueryId,
-    Read, Save, ShuffleLocations, StageId, TaskMetrics,
+    Read, RelayedList, Save, ShuffleLocations, StageId, TaskMetrics,
 };
 use holdfast_scan::{ReadAhead, Stash};
 use holdfast_scheduler::MAX_SPILL_LEVEL;
@@ -41,6 +41,8 @@ pub enum EventKind {
     Ended(AttemptId, Result<Box<Finished>, Failure>),
     Saved(Vec<AttemptId>, Result<Vec<Save>, SaveError>),
     Restored(AttemptId, Result<HeldOutput, ShuffleError>),
+    /// A list of the stage's shuffle locations, unless its relay has failed.
+    List(StageId, Option<Arc<ShuffleLocations>>),
     Missing(Vec<Miss>),
     Blocked(Wait, bool),
 }
@@ -256,6 +258,14 @@ impl Queries {
     pub fn patch(&mut self, id: &QueryId, locations: &Arc<ShuffleLocations>) {
         let watched = self.query(id).locations.entry((locations.stage, locations.history)).or_default();
         watched.send_modify(|known| known.apply(locations));
+        self.runner.outputs.lists.keep(id, locations.clone());
+    }
+
+    pub fn fetch_locations(&mut self, id: &QueryId, list: RelayedList) {
+        let (fetcher, reporter) = (self.runner.fetcher.clone(), self.reporter(id));
+        tokio::spawn(async move {
+            reporter.report(EventKind::List(list.stage, fetcher.fetch_list(&reporter.query, &list).await));
+        });
     }
 
     pub fn demote(&self, id: &QueryId) {

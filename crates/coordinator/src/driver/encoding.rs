@@ -67,6 +67,8 @@ mod tests {
         let outputs = (0..80_000).map(|task| (task, None)).collect();
         let locations = Arc::new(ShuffleLocations {
             store_window: 64,
+            version: holdfast_protocol::ListVersion::FIRST,
+            is_whole: false,
             stage: StageId(300),
             history: Generation(7),
             holders: vec![],

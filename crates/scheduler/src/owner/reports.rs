@@ -83,6 +83,9 @@ impl Scheduler {
             ToCoordinator::Missing { query, misses } => {
                 self.with_query(&query, |query, shared| query.handle_misses(shared, worker, misses));
             }
+            ToCoordinator::LacksLocations { query, stage } => {
+                self.with_query(&query, |query, shared| query.handle_lacking_locations(shared, worker, stage));
+            }
             ToCoordinator::Measured(measurements) => {
                 self.shared.fleet.note_measurements(self.shared.now, worker, &measurements)
             }

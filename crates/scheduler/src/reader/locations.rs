@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use holdfast_protocol::{Attempt, Bundled, Holder, OutputLocation, ShuffleLocations};
+use holdfast_protocol::{Attempt, Bundled, Holder, ListVersion, OutputLocation, ShuffleLocations};
 
 use super::Source;
 
@@ -15,33 +15,49 @@ pub(super) struct Location {
     pub bundled: Option<Bundled>,
 }
 
-/// The sum of the patches for one stage and one history of it. A task without a location is being rebuilt.
+/// The sum of the lists for one stage and one history of it, in whatever order they came. A task without a location is being
+/// rebuilt, or its list is still on the way.
 #[derive(Debug, Default)]
 pub struct Locations {
-    /// The latest message that named every task, in order. It is large, so it is kept as it came.
+    /// The latest list that named every task. It is large, so it is kept as it came.
     whole: Option<Arc<ShuffleLocations>>,
-    patches: BTreeMap<u32, Option<Location>>,
+    patches: BTreeMap<u32, (ListVersion, Option<Location>)>,
     /// The tasks that are to be read in pieces.
     pieces: BTreeMap<u32, Vec<Location>>,
+    newest: Option<ListVersion>,
     store_window: u32,
 }
 
 impl Locations {
-    pub fn apply(&mut self, locations: &Arc<ShuffleLocations>) {
-        let count = locations.outputs.len();
-        let replaces_all = self.whole.as_ref().is_none_or(|whole| whole.outputs.len() <= count)
-            && self.patches.last_key_value().is_none_or(|(&task, _)| (task as usize) < count)
-            && locations.outputs.iter().zip(0..).all(|((task, _), index)| *task == index);
-        if replaces_all {
-            *self = Self { whole: Some(locations.clone()), ..Self::default() };
+    pub fn apply(&mut self, list: &Arc<ShuffleLocations>) {
+        let version = list.version;
+        if self.whole.as_ref().is_some_and(|whole| whole.version > version) {
+            return;
+        }
+        if list.is_whole {
+            self.whole = Some(list.clone());
+            self.patches.retain(|_, (patched, _)| *patched > version);
+            self.pieces.retain(|task, _| self.patches.contains_key(task));
         } else {
-            self.patches.extend(locations.outputs.iter().map(|&(task, location)| (task, resolve(locations, location))));
-            locations.outputs.iter().for_each(|(task, _)| drop(self.pieces.remove(task)));
+            for &(task, location) in &list.outputs {
+                if self.is_news(task, version) {
+                    self.patches.insert(task, (version, resolve(list, location)));
+                    self.pieces.remove(&task);
+                }
+            }
         }
-        self.store_window = locations.store_window;
-        for (task, pieces) in &locations.pieces {
-            self.pieces.insert(*task, pieces.iter().filter_map(|&piece| resolve(locations, Some(piece))).collect());
+        for (task, pieces) in &list.pieces {
+            if self.is_news(*task, version) {
+                self.pieces.insert(*task, pieces.iter().filter_map(|&piece| resolve(list, Some(piece))).collect());
+            }
         }
+        if Some(version) >= self.newest {
+            (self.newest, self.store_window) = (Some(version), list.store_window);
+        }
+    }
+
+    fn is_news(&self, task: u32, version: ListVersion) -> bool {
+        self.patches.get(&task).is_none_or(|(patched, _)| *patched <= version)
     }
 
     /// Returns how many fetches a reader may have under way to the store.
@@ -66,7 +82,7 @@ impl Locations {
             return self.pieces.get(&task)?.get(piece as usize).cloned();
         }
         match self.patches.get(&task) {
-            Some(patched) => patched.clone(),
+            Some((_, patched)) => patched.clone(),
             None => self.whole.as_ref().and_then(|whole| resolve(whole, whole.outputs.get(task as usize)?.1)),
         }
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    AttemptId, Envelope, Examination, Forecast, Launch, NodeId, Output, QueryContext, QueryId, Save, ShuffleLocations,
-    StageId, ToCoordinator,
+    AttemptId, Envelope, Examination, Forecast, Launch, NodeId, Output, QueryContext, QueryId, RelayedList, Save,
+    ShuffleLocations, StageId, ToCoordinator,
 };
 
 #[derive(Clone, Debug)]
@@ -27,8 +27,10 @@ pub enum Action {
     /// Stop the attempt if it runs, and drop its output if it has one. No answer is needed; an attempt that finishes
     /// all the same is dropped by another `Discard`.
     Discard { query: QueryId, attempt: AttemptId },
-    /// Apply to the query's shuffle locations of this stage and history, and wake its readers.
+    /// Apply to the query's shuffle locations of this stage and history, and wake its readers. Keep the list for other workers.
     Locations { query: QueryId, locations: Arc<ShuffleLocations> },
+    /// Get the list from its relay and go on as for `Locations`, or else answer with `handle_lacking_locations`.
+    FetchLocations { query: QueryId, list: RelayedList },
     /// Upload the outputs with these reports as one object, and answer with `handle_saved` or `handle_save_failed`. Of a
     /// result task, which comes alone, upload only the report. The upload goes on until all of them are discarded.
     Save { query: QueryId, outputs: Vec<Output> },

@@ -24,7 +24,7 @@ mod slots;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Failure, Miss, NodeId, QueryId, ToCoordinator, WorkerInfo};
+use holdfast_protocol::{AttemptId, Failure, Miss, NodeId, QueryId, StageId, ToCoordinator, WorkerInfo};
 
 pub use self::action::Action;
 use self::drain::Drain;
@@ -109,6 +109,12 @@ impl Worker {
     pub fn handle_missing(&mut self, now: Time, query: &QueryId, misses: Vec<Miss>) {
         self.set_time(now);
         self.report(query, |query| ToCoordinator::Missing { query, misses });
+    }
+
+    /// A relay has not given a list of the stage's shuffle locations in time.
+    pub fn handle_lacking_locations(&mut self, now: Time, query: &QueryId, stage: StageId) {
+        self.set_time(now);
+        self.report(query, |query| ToCoordinator::LacksLocations { query, stage });
     }
 
     /// The worker's copy of an output is gone or damaged.

@@ -45,6 +45,9 @@ impl Worker {
             ToWorker::Locations { query, epoch, locations } => {
                 self.if_owner(from, query, epoch, |it, query| it.actions.push(Action::Locations { query, locations }));
             }
+            ToWorker::FetchLocations { query, epoch, list } => {
+                self.if_owner(from, query, epoch, |it, query| it.actions.push(Action::FetchLocations { query, list }));
+            }
             ToWorker::Discard { query, epoch, attempts } => self.if_owner(from, query, epoch, |worker, query| {
                 attempts.into_iter().for_each(|attempt| worker.discard(&query, attempt));
             }),

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod copies;
+mod lists;
 mod merged;
 mod output;
 mod segments;
@@ -19,6 +20,7 @@ pub use output::HeldOutput;
 use parking_lot::Mutex;
 
 use self::copies::Copies;
+use self::lists::Lists;
 use self::merged::Merged;
 use self::output::Located;
 use self::segments::Segments;
@@ -32,6 +34,7 @@ pub struct Outputs {
     held: Mutex<HashMap<QueryId, BTreeMap<AttemptId, Arc<HeldOutput>>>>,
     pub(crate) copies: Copies,
     pub(crate) merged: Merged,
+    pub lists: Lists,
     /// The first to leave memory, oldest first.
     cool: Mutex<VecDeque<Weak<HeldOutput>>>,
 }
@@ -60,6 +63,7 @@ impl Outputs {
             folder,
             copies: Copies::new(usage.clone()),
             merged: Merged::new(usage.clone()),
+            lists: Lists::default(),
             usage,
             files: AtomicU64::new(0),
             was_read: AtomicBool::new(false),
@@ -84,6 +88,7 @@ impl Outputs {
     pub fn remove_query(&self, query: &QueryId) -> Vec<Arc<HeldOutput>> {
         self.copies.remove(query);
         self.merged.remove(query);
+        self.lists.remove(query);
         let removed = self.held.lock().remove(query);
         removed.into_iter().flat_map(BTreeMap::into_values).collect()
     }

@@ -17,10 +17,10 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use holdfast_protocol::codec::{self, DecodeError};
-use holdfast_protocol::{Holder, MissReason, NodeId};
+use holdfast_protocol::{Holder, MissReason, NodeId, QueryId, RelayedList, ShuffleLocations};
 use holdfast_retry::SilentPeers;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::fetch::NoAnswer;
 use super::merge::MergeRequest;
@@ -55,11 +55,12 @@ impl Default for RelayRecord {
     }
 }
 
-/// A request for outputs that other workers hold.
+/// A request for outputs that other workers hold, or for a list of their locations.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Through {
     Tree(Relayed),
     Merger(MergeRequest),
+    List(QueryId, RelayedList),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +81,7 @@ impl Fetcher {
     /// Answers a request that a peer has made through this worker. The reply is the concatenation of the result.
     pub async fn serve_as_relay(self: &Arc<Self>, request: &[u8]) -> Result<Vec<Bytes>, DecodeError> {
         let answers = match codec::decode(request)? {
+            Through::List(query, wanted) => return Ok(vec![self.outputs.lists.serve(&query, &wanted).await]),
             Through::Merger(request) => self.merge(request).await,
             Through::Tree(Relayed { request, relays, holder }) => {
                 let relayed = Relayed::new(request, &relays, holder);
@@ -88,6 +90,14 @@ impl Fetcher {
             }
         };
         Ok(wire::encode_reply(answers))
+    }
+
+    /// Returns `None` if the relay fails, is late or sends anything but this list.
+    pub async fn fetch_list(&self, query: &QueryId, wanted: &RelayedList) -> Option<Arc<ShuffleLocations>> {
+        let request = codec::encode(&Through::List(query.clone(), wanted.clone()));
+        let fetch = async { self.receive(self.transport.relay(&wanted.relay.url, request).await?, MOST_WAIT).await };
+        let reply = timeout(wanted.patience(), fetch).await.ok()?.ok()?;
+        ShuffleLocations::decode(&reply).ok().filter(|list| wanted.names(list))
     }
 
     pub(super) fn is_worth_relaying(&self, relay: NodeId, now: Instant) -> bool {

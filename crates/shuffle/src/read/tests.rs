@@ -185,6 +185,8 @@ impl Fleet {
         let holders = (0..WORKERS).map(holder).collect();
         let patch = ShuffleLocations {
             store_window: 64,
+            version: holdfast_protocol::ListVersion::FIRST,
+            is_whole: false,
             pieces: Vec::new(),
             stage: StageId(0),
             history: Generation(0),

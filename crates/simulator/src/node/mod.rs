@@ -5,6 +5,7 @@ pub mod coordinator;
 mod failure_detector;
 mod fetch;
 pub mod illness;
+mod lists;
 mod meter;
 mod peers;
 pub mod reader;

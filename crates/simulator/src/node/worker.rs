@@ -4,15 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{
-    AttemptId, Envelope, Findings, Generation, NodeId, Role, ShuffleLocations, StageId, ToWorker, WorkerInfo,
-};
+use holdfast_protocol::{AttemptId, Envelope, Findings, Generation, NodeId, Role, StageId, ToWorker, WorkerInfo};
 use holdfast_scheduler::Time;
 use holdfast_scheduler::reader::Locations;
 use holdfast_scheduler::worker::{self as machine, Action};
 
 use super::fetch::Fetcher;
 use super::illness::Bout;
+use super::lists::{ListFetch, Lists};
 use super::meter::Meter;
 use super::run::{Run, RunId};
 use super::transfer::{Download, Transfer};
@@ -37,6 +36,7 @@ pub enum Event {
         coordinator: usize,
         session: u64,
     },
+    List(Box<ListFetch>),
     CpuAlarm,
     /// Only a run's latest alarm counts.
     Wake {
@@ -113,6 +113,8 @@ pub struct Worker {
     pub outputs: BTreeSet<RunId>,
     pub downloads: BTreeSet<RunId>,
     pub views: BTreeMap<(QueryIndex, StageId, Generation), Locations>,
+    /// The lists that other workers may ask it for.
+    pub(super) lists: BTreeMap<QueryIndex, Lists>,
 }
 
 impl Worker {
@@ -158,6 +160,7 @@ impl World {
             outputs: BTreeSet::new(),
             downloads: BTreeSet::new(),
             views: BTreeMap::new(),
+            lists: BTreeMap::new(),
         });
         let phase = self.random.between(Duration::ZERO..DISCOVER_EVERY);
         self.tell_worker(index, self.now + phase, Event::Discover);
@@ -211,6 +214,7 @@ impl World {
                 self.feed(index, |machine, now| machine.handle_disconnected(now, from, session));
             }
             Event::Fetched { flight, payer, bytes } => self.fetched(index, flight, payer, bytes),
+            Event::List(fetch) => self.fetch_list(index, *fetch),
             Event::CpuAlarm => self.collect_cpu(index),
             Event::Wake { run, alarm } => self.wake(index, run, alarm),
             Event::Carry(transfer) => self.carry(index, transfer),
@@ -267,6 +271,7 @@ impl World {
             Action::Start { query, launch } => self.start_run(index, QueryIndex::of(&query), *launch),
             Action::Discard { query, attempt } => self.discard(index, (QueryIndex::of(&query), attempt)),
             Action::Locations { query, locations } => self.apply_locations(index, QueryIndex::of(&query), &locations),
+            Action::FetchLocations { query, list } => self.begin_list_fetch(index, QueryIndex::of(&query), list),
             Action::Save { query, outputs } => {
                 self.upload(index, QueryIndex::of(&query), outputs.iter().map(|it| it.id).collect())
             }
@@ -311,11 +316,6 @@ impl World {
             || shuffles.map(|it| it.bytes).sum::<u64>() + bytes <= self.settings.disk_bytes
     }
 
-    fn apply_locations(&mut self, index: usize, query: QueryIndex, locations: &Arc<ShuffleLocations>) {
-        self.workers[index].views.entry((query, locations.stage, locations.history)).or_default().apply(locations);
-        self.show_patch_to_runs(index, query, locations);
-    }
-
     fn discard(&mut self, index: usize, id: RunId) {
         self.end_run(index, id);
         self.workers[index].outputs.remove(&id);
@@ -326,6 +326,7 @@ impl World {
     pub(crate) fn forget(&mut self, index: usize, concerns: impl Fn(QueryIndex) -> bool) {
         let node = &mut self.workers[index];
         node.views.retain(|&(query, ..), _| !concerns(query));
+        node.lists.retain(|&query, _| !concerns(query));
         let ids: Vec<_> =
             node.runs.keys().chain(&node.outputs).chain(&node.downloads).filter(|id| concerns(id.0)).copied().collect();
         ids.into_iter().for_each(|id| self.discard(index, id));

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Durability, Lane, Launch, NodeId, Piece, Saving, StageId, TaskId};
+use holdfast_protocol::{AttemptId, Durability, Lane, Launch, NodeId, Optimization, Piece, Saving, StageId, TaskId};
 
 use super::congestion::most_readers;
 use super::graph::{StageState, UnderWay};
 use super::placing::Placing;
 use super::speculation::{Cutting, Decision, View};
 use super::waits::MANY_TAKEOVERS;
-use super::{Phase, Query};
+use super::{Phase, Query, routes};
 use crate::owner::Shared;
 use crate::{Event, Sabotage, Time};
 
@@ -196,7 +196,11 @@ impl Query {
         self.send_locations(shared, task.stage, worker);
         self.flow.note_launch(id, allowed_result_bytes);
         let mut launch = Launch { allowed_result_bytes, ..self.describe(shared, id, piece, worker, rebuild) };
-        launch.relays = self.relays(shared, task, &launch.task, worker);
+        let merges = !self.context().disabled_optimizations.contains(Optimization::MergedShuffle);
+        let merge_above_holders = if merges { shared.settings.merge_above_holders as usize } else { usize::MAX };
+        let view =
+            routes::View { fleet: &shared.fleet, graph: &self.graph, attempts: &self.attempts, merge_above_holders };
+        launch.relays = self.routes.choose(&view, task, &launch.task.reads, worker);
         if self.is_early(task.stage) {
             shared.counters.count(Event::EarlyLaunched);
             if Sabotage::Overlap.is_on(shared.settings.sabotage) {
@@ -239,9 +243,16 @@ impl Query {
     /// Makes sure that the worker can find all that `consumer` reads.
     pub(super) fn send_locations(&mut self, shared: &mut Shared, consumer: StageId, worker: NodeId) {
         for &input in &self.graph[consumer].definition().clone().inputs {
-            if let Some(locations) = self.graph[input].exchange.add_reader(worker, &shared.fleet) {
-                self.orders.locate(&mut shared.fleet, worker, locations);
-            }
+            let lists = self.graph[input].exchange.add_reader(shared, self.orders.epoch(), worker);
+            self.orders.locate(shared, lists);
+        }
+    }
+
+    pub fn handle_lacking_locations(&mut self, shared: &mut Shared, worker: NodeId, stage: StageId) {
+        if self.phase == Phase::Running && stage.index() < self.graph.stages().len() {
+            shared.counters.count(Event::ListRelayFailed);
+            let lists = self.graph[stage].exchange.repeat_lists(shared, self.orders.epoch(), worker);
+            self.orders.locate(shared, lists);
         }
     }
 

@@ -13,8 +13,7 @@
 //! | `attempts` | What is running, and where |
 //! | `homes` | Which worker has the data of each scan's task, or is fetching it |
 //! | `speculation` | When each attempt will end, and which tasks are worth another |
-//! | `trees` | Through which workers each reads a broadcast |
-//! | `grids` | Which workers merge a wide shuffle for its readers |
+//! | `routes` | Through which workers each reads a broadcast or a wide shuffle |
 //! | `restores` | When saved outputs get new holders, and how many at once |
 //! | `congestion` | Which stages run only a few readers at a time, so that those finish before their workers go |
 //! | `refusals` | Which saved outputs the store will not give, and how long to wait for them |
@@ -68,7 +67,6 @@ mod latency;
 mod launch;
 mod limits;
 mod loss;
-mod merging;
 mod orders;
 mod outcomes;
 mod overlap;
@@ -78,9 +76,9 @@ mod planning;
 mod probation;
 mod recorder;
 mod refusals;
-mod relays;
 mod restores;
 mod riding;
+mod routes;
 mod search;
 mod settling;
 mod slow_holders;
@@ -124,6 +122,7 @@ use self::planning::Planning;
 use self::recorder::ProfileRecorder;
 use self::refusals::Refusals;
 use self::restores::Restorer;
+use self::routes::Routes;
 use self::search::Search;
 use self::speculation::Speculation;
 use self::stall::Stall;
@@ -167,8 +166,7 @@ pub(super) struct Query {
     speculation: Speculation,
     /// The last stage whose tasks the convoys have been told of.
     offered: Option<StageId>,
-    trees: relays::Trees,
-    grids: merging::Grids,
+    routes: Routes,
     restorer: Restorer,
     refusals: Refusals,
     congestion: Congestion,
@@ -221,8 +219,7 @@ impl Query {
             is_admitted: false,
             graph: Graph::default(),
             attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),
-            trees: relays::Trees::default(),
-            grids: merging::Grids::default(),
+            routes: Routes::default(),
             restorer: Restorer::default(),
             refusals: Refusals::default(),
             congestion: Congestion::default(),

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    AttemptId, Epoch, Forecast, Hold, Launch, NodeId, Output, QueryContext, QueryId, ShuffleLocations, StageId,
-    ToWorker,
+    AttemptId, Epoch, Forecast, Hold, Launch, NodeId, Output, QueryContext, QueryId, StageId, ToWorker,
 };
 
-use super::exchange::Winner;
+use super::exchange::{Delivery, Winner};
+use crate::Event;
+use crate::owner::Shared;
 use crate::owner::fleet::Fleet;
 
 #[derive(Debug)]
@@ -75,8 +76,18 @@ impl Orders {
         fleet.send(worker, ToWorker::Restore { query: self.query.clone(), epoch: self.epoch, outputs, partitions });
     }
 
-    pub fn locate(&self, fleet: &mut Fleet, worker: NodeId, locations: Arc<ShuffleLocations>) {
-        fleet.send(worker, ToWorker::Locations { query: self.query.clone(), epoch: self.epoch, locations });
+    pub fn locate(&self, shared: &mut Shared, deliveries: Vec<(NodeId, Delivery)>) {
+        for (worker, delivery) in deliveries {
+            let (query, epoch) = (self.query.clone(), self.epoch);
+            let order = match delivery {
+                Delivery::Direct(locations) => ToWorker::Locations { query, epoch, locations },
+                Delivery::Relayed(list) => {
+                    shared.counters.count(Event::ListRelayed);
+                    ToWorker::FetchLocations { query, epoch, list }
+                }
+            };
+            shared.fleet.send(worker, order);
+        }
     }
 
     pub fn hold(&self, fleet: &mut Fleet, worker: NodeId, stage: StageId, hold: Hold) {

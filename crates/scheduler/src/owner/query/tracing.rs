@@ -134,10 +134,9 @@ impl Query {
 
     pub(super) fn send_patches(&mut self, shared: &mut Shared) {
         for stage in self.graph.ids() {
-            if !self.holds_back_readers(stage)
-                && let Some((patch, readers)) = self.graph[stage].exchange.take_patch(shared.now, &shared.fleet)
-            {
-                readers.iter().for_each(|&worker| self.orders.locate(&mut shared.fleet, worker, patch.clone()));
+            if !self.holds_back_readers(stage) {
+                let patches = self.graph[stage].exchange.take_patch(shared, self.orders.epoch());
+                self.orders.locate(shared, patches);
             }
         }
     }

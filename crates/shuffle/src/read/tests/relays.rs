@@ -72,3 +72,39 @@ async fn a_relay_does_not_answer_for_an_attempt_with_the_rows_of_another() {
     assert!(fleet.available(&mut pin!(values_of(input))).await.unwrap().is_empty());
     assert_eq!(fleet.reasons(), [(0, MissReason::HolderLostIt)]);
 }
+
+#[tokio::test]
+async fn a_list_of_locations_is_passed_on_once_it_has_come_and_never_damaged_or_in_place_of_another() {
+    use holdfast_protocol::{Generation, ListVersion, RelayedList};
+
+    let (fleet, stage, version) = (Fleet::new(0, PLENTY), StageId(0), ListVersion::FIRST);
+    let list = Arc::new(ShuffleLocations {
+        stage,
+        history: Generation(0),
+        version,
+        is_whole: true,
+        holders: (0..WORKERS).map(holder).collect(),
+        outputs: (0..500).map(|task| (task, None)).collect(),
+        pieces: Vec::new(),
+        store_window: 1,
+    });
+    let (reader, relay) = (fleet.network.fetcher(0, &fleet.store), &fleet.network.holders[1]);
+    let fetch = async |version, patience_ms| {
+        reader.fetch_list(&query(), &RelayedList { stage, version, relay: holder(1), patience_ms }).await
+    };
+    let arrive_once_asked = async {
+        while fleet.network.record.lock().relayed == 0 {
+            tokio::task::yield_now().await;
+        }
+        relay.lists.keep(&query(), list.clone());
+    };
+    assert_eq!(tokio::join!(fetch(version, 60_000), arrive_once_asked).0, Some(list));
+    assert_eq!(fetch(ListVersion { number: 1, ..version }, 20).await, None);
+    for fault in [Fault::Refuses, Fault::Frozen, Fault::Corrupts, Fault::Truncates] {
+        fleet.fail(1, fault);
+        assert_eq!(fetch(version, 20).await, None);
+    }
+    relay.remove_query(&query());
+    let wanted = RelayedList { stage, version, relay: holder(1), patience_ms: 0 };
+    assert!(relay.lists.serve(&query(), &wanted).await.is_empty());
+}

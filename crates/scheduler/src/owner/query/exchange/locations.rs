@@ -1,15 +1,21 @@
 //! How readers learn where their inputs are: all of a stage's shuffle locations once for each worker, and patches
 //! after that.
+//!
+//! A list has an entry for each producer and goes to each reader, so sending it would take the owner time in the square of the
+//! fleet. It sends a long list only to the roots of a tree. Any other reader is told the list's version and which reader has it,
+//! and asks the owner if that one fails. A reader that comes late gets the same lists as the others, so that they can pass them on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{Holder, NodeId, OutputLocation, ShuffleLocations};
+use holdfast_protocol::{Epoch, Holder, ListVersion, NodeId, OutputLocation, RelayedList, ShuffleLocations};
 
 use super::{Exchange, Winner};
 use crate::Time;
+use crate::owner::Shared;
 use crate::owner::fleet::Fleet;
+use crate::owner::query::routes::Tree;
 
 /// Patches go to every reader, so the more readers there are, the more changes each patch waits to gather.
 const PATCH_DELAY_PER_READER: Duration = Duration::from_micros(200);
@@ -20,6 +26,46 @@ const FEW_READERS: usize = 64;
 pub(super) const BYTES_PER_STORE_READER: u64 = 512 << 10;
 /// The fetches that a stage's readers have under way to the store together. They fill the request rate of one prefix of S3.
 const STORE_WINDOW: u32 = 256;
+/// A list is long if it has more entries than this for each child of a relay. That is 128 by default, or about 3 KB.
+const LONG_ENTRIES_PER_CHILD: usize = 4;
+/// A reader that comes late gets so many lists at most. After that a new whole list costs less.
+const MOST_LISTS: usize = 8;
+/// For each relay above a reader, so that one which turns to the owner still has time to serve its children.
+const PATIENCE_PER_RELAY_MS: u32 = 500;
+
+/// How one worker gets one list.
+pub enum Delivery {
+    Direct(Arc<ShuffleLocations>),
+    Relayed(RelayedList),
+}
+
+#[derive(Debug)]
+struct List {
+    locations: Arc<ShuffleLocations>,
+    /// The workers that have been told of it, if it is long.
+    tree: Option<Tree>,
+}
+
+impl List {
+    fn new(shared: &Shared, locations: Arc<ShuffleLocations>) -> Self {
+        let children = children(shared);
+        let is_long = locations.outputs.len() > children * LONG_ENTRIES_PER_CHILD;
+        Self { locations, tree: is_long.then(|| Tree::new(children, children)) }
+    }
+
+    fn deliver(&mut self, fleet: &Fleet, worker: NodeId) -> (NodeId, Delivery) {
+        let relays = self.tree.as_mut().map(|tree| tree.relays(fleet, worker)).unwrap_or_default();
+        let ShuffleLocations { stage, version, .. } = *self.locations;
+        let patience_ms = PATIENCE_PER_RELAY_MS * relays.len() as u32;
+        let relayed = relays.into_iter().next().map(|relay| RelayedList { stage, version, relay, patience_ms });
+        (worker, relayed.map_or_else(|| Delivery::Direct(self.locations.clone()), Delivery::Relayed))
+    }
+}
+
+/// Returns how many readers the owner serves in each zone, and each relay. The setting says how many peers are few.
+fn children(shared: &Shared) -> usize {
+    shared.settings.merge_above_holders.max(1) as usize
+}
 
 /// The workers that have a stage's shuffle locations, and what they have yet to be told.
 #[derive(Debug, Default)]
@@ -27,13 +73,18 @@ pub(super) struct Readers {
     workers: BTreeSet<NodeId>,
     changed: BTreeSet<u32>,
     last_patch: Time,
-    /// Shared by all the workers that ask for it before the next change.
-    whole: Option<Arc<ShuffleLocations>>,
+    /// What a new reader gets: a whole list and every patch since, or nothing until a reader comes.
+    lists: Vec<List>,
+    /// Whether enough readers have the whole list that a new one should get it too, even if it is out of date.
+    is_relaying: bool,
+    next_number: u32,
 }
 
 impl Readers {
     pub fn note_change(&mut self, task: u32) {
-        self.whole = None;
+        if !self.is_relaying || self.workers.is_empty() {
+            self.lists.clear();
+        }
         if !self.workers.is_empty() {
             self.changed.insert(task);
         }
@@ -48,37 +99,60 @@ impl Exchange {
 
     /// Whoever starts to read will get all the locations again.
     pub fn forget_readers(&mut self) {
-        self.readers = Readers::default();
+        self.readers = Readers { next_number: self.readers.next_number, ..Readers::default() };
     }
 
-    /// Returns all the locations, unless the worker has them already.
-    pub fn add_reader(&mut self, worker: NodeId, fleet: &Fleet) -> Option<Arc<ShuffleLocations>> {
+    /// Returns what gives the worker all the locations, unless it has them already.
+    pub fn add_reader(&mut self, shared: &Shared, epoch: Epoch, worker: NodeId) -> Vec<(NodeId, Delivery)> {
         if !self.readers.workers.insert(worker) {
-            return None;
+            return Vec::new();
         }
-        if self.readers.whole.is_none() {
-            self.readers.whole = self.list(fleet, 0..self.tasks.len() as u32);
-        }
-        self.readers.whole.clone()
+        let are_many = self.readers.workers.len() >= children(shared);
+        self.readers.is_relaying = self.lists(shared, epoch).first().is_some_and(|it| are_many && it.tree.is_some());
+        self.readers.lists.iter_mut().map(|list| list.deliver(&shared.fleet, worker)).collect()
     }
 
-    /// A patch that is due, and the workers that must get it.
-    pub fn take_patch(&mut self, now: Time, fleet: &Fleet) -> Option<(Arc<ShuffleLocations>, &BTreeSet<NodeId>)> {
-        let count = self.readers.workers.len();
+    /// A relay has failed this reader. It gets all the locations from the owner.
+    pub fn repeat_lists(&mut self, shared: &Shared, epoch: Epoch, worker: NodeId) -> Vec<(NodeId, Delivery)> {
+        let lists = if self.readers.workers.contains(&worker) { self.lists(shared, epoch) } else { &[] };
+        lists.iter().map(|list| (worker, Delivery::Direct(list.locations.clone()))).collect()
+    }
+
+    /// Returns a patch for each reader, if one is due.
+    pub fn take_patch(&mut self, shared: &Shared, epoch: Epoch) -> Vec<(NodeId, Delivery)> {
+        let (count, now) = (self.readers.workers.len(), shared.now);
         let gathering = count > FEW_READERS && now - self.readers.last_patch < PATCH_DELAY_PER_READER * count as u32;
         if self.readers.changed.is_empty() || gathering {
-            return None;
+            return Vec::new();
         }
         if !self.demand.is_wanted {
             self.forget_readers();
-            return None;
+            return Vec::new();
         }
         self.readers.last_patch = now;
-        let changed = std::mem::take(&mut self.readers.changed);
-        Some((self.list(fleet, changed.into_iter())?, &self.readers.workers))
+        let changed = Vec::from_iter(std::mem::take(&mut self.readers.changed));
+        let Some(mut patch) = self.next_list(shared, epoch, changed) else { return Vec::new() };
+        let Readers { workers, lists, .. } = &mut self.readers;
+        let deliveries = workers.iter().map(|&worker| patch.deliver(&shared.fleet, worker)).collect();
+        if (1..MOST_LISTS).contains(&lists.len()) {
+            lists.push(patch)
+        } else {
+            lists.clear()
+        }
+        deliveries
     }
 
-    fn list(&self, fleet: &Fleet, tasks: impl Iterator<Item = u32>) -> Option<Arc<ShuffleLocations>> {
+    fn lists(&mut self, shared: &Shared, epoch: Epoch) -> &[List] {
+        if self.readers.lists.is_empty() {
+            self.readers.lists = Vec::from_iter(self.next_list(shared, epoch, (0..self.tasks.len() as u32).collect()));
+        }
+        &self.readers.lists
+    }
+
+    /// `tasks` are in order.
+    fn next_list(&mut self, shared: &Shared, epoch: Epoch, tasks: Vec<u32>) -> Option<List> {
+        let (fleet, version) = (&shared.fleet, ListVersion { epoch, number: self.readers.next_number });
+        self.readers.next_number += 1;
         let history = self.history?;
         let (mut holders, mut numbers) = (Vec::new(), BTreeMap::new());
         let readers_at_once = u64::from(self.demand.readers_per_output.min(fleet.placement.slots()));
@@ -106,7 +180,7 @@ impl Exchange {
                 bundled: winner.output.bundled,
             })
         };
-        let (mut outputs, mut pieces) = (Vec::with_capacity(tasks.size_hint().0), Vec::new());
+        let (mut outputs, mut pieces) = (Vec::with_capacity(tasks.len()), Vec::new());
         for index in tasks {
             let whole = self.tasks[index as usize].winner().and_then(&mut locate);
             if let Some(all) = self.tasks[index as usize].all_pieces().filter(|_| whole.is_none()) {
@@ -115,6 +189,8 @@ impl Exchange {
             outputs.push((index, whole));
         }
         let store_window = (STORE_WINDOW / self.demand.readers.min(fleet.placement.slots()).max(1)).max(1);
-        Some(Arc::new(ShuffleLocations { stage: self.definition.id, history, holders, outputs, pieces, store_window }))
+        let (stage, is_whole) = (self.definition.id, outputs.len() == self.tasks.len());
+        let locations = ShuffleLocations { stage, history, version, is_whole, holders, outputs, pieces, store_window };
+        Some(List::new(shared, Arc::new(locations)))
     }
 }

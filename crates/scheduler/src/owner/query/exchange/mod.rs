@@ -33,6 +33,7 @@ use std::time::Duration;
 
 use holdfast_protocol::{Attempt, AttemptId, Generation, Hold, NodeId, Output, Save, Stage};
 
+pub use self::locations::Delivery;
 use self::locations::Readers;
 use self::restores::Restores;
 pub use self::restores::{Load, RestorePriority};

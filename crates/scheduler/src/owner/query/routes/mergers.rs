@@ -12,27 +12,21 @@
 //!
 //! With N holders and readers that makes 2·N·√N requests in place of N², and sends each byte twice. A group lies within one
 //! zone, so no more bytes cross between zones. The one reader of a final aggregate gains too: it waits for √N replies, not N.
-//!
-//! Like a tree of relays, this is only advice. Lineage does not know it, and a successor chooses afresh.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use holdfast_protocol::{Holder, MergedRange, Merger, NodeId, Optimization, Relays, StageId, TaskId};
+use holdfast_protocol::{Holder, MergedRange, Merger, NodeId, Relays, StageId, TaskId};
 
-use super::Query;
-use super::graph::StageState;
-use super::relays::{SERVED_BYTES, as_relay};
-use crate::owner::Shared;
+use super::tree::SERVED_BYTES;
+use super::{View, as_relay};
 use crate::owner::fleet::Fleet;
+use crate::owner::query::graph::StageState;
 
 /// A reader that gets more than this from each holder reads directly: a second hop would cost more than the requests.
 const MOST_PAIR_BYTES: u64 = 64 << 10;
 /// Groups and ranges grow until a request brings this much. Larger ones would save little, and take more memory.
 const ENOUGH_REQUEST_BYTES: u64 = 512 << 10;
-
-/// By the reading stage and the position of the read. `None` if it is not merged.
-pub(super) type Grids = BTreeMap<(StageId, usize), Option<Grid>>;
 
 #[derive(Debug)]
 pub(super) struct Grid {
@@ -53,39 +47,30 @@ struct Reader {
     was_launched: bool,
 }
 
-impl Query {
-    /// Returns the mergers for one read of an attempt that is about to be launched. `None` if it is not merged.
-    pub(super) fn mergers(&mut self, shared: &Shared, task: TaskId, port: usize) -> Option<Relays> {
-        let key = (task.stage, port);
-        if !self.grids.contains_key(&key) {
-            let grid = self.grid(shared, task.stage, port);
-            self.grids.insert(key, grid);
-        }
-        let grid = self.grids[&key].as_ref()?;
-        let position = grid.range_of[task.index as usize]? as usize;
-        let mut range = grid.ranges[position].clone();
-        if self.graph[task.stage].task(task.index).was_launched() {
+impl Grid {
+    /// Returns the mergers for an attempt that is about to be launched, unless its task reads directly.
+    pub fn route(&mut self, view: &View<'_>, task: TaskId, input: StageId) -> Option<Relays> {
+        let position = self.range_of[task.index as usize]? as usize;
+        let mut range = self.ranges[position].clone();
+        if view.graph[task.stage].task(task.index).was_launched() {
             range.partition_reads = 0;
         }
-        let (mergers, passed_over) = grid.mergers(&shared.fleet, position);
+        let (mergers, passed_over) = self.mergers(view.fleet, position);
         // About half of the workers have gone since the groups were formed, so those that hold the outputs now take a turn.
-        if passed_over > grid.groups.len() {
-            let input = self.graph[task.stage].definition().inputs[port];
-            let groups = groups(self.sound_holders(&shared.fleet, input), grid.group_size);
-            self.grids.get_mut(&key)?.as_mut()?.groups = groups;
+        if passed_over > self.groups.len() {
+            self.groups = groups(sound_holders(view, input), self.group_size);
         }
         Some(Relays::Mergers(mergers, range))
     }
 
-    fn grid(&self, shared: &Shared, stage: StageId, port: usize) -> Option<Grid> {
-        let (stage, placement) = (&self.graph[stage], &shared.fleet.placement);
-        let (input, least) =
-            (&self.graph[stage.definition().inputs[port]], shared.settings.merge_above_holders as usize);
-        let is_disabled = self.context().disabled_optimizations.contains(Optimization::MergedShuffle);
-        if is_disabled || input.tasks().len().min(placement.workers()) <= least {
+    /// `None` if the stage is better off reading this input from its holders.
+    pub fn of(view: &View<'_>, stage: &StageState, port: usize) -> Option<Self> {
+        let (input, placement) = (&view.graph[stage.definition().inputs[port]], &view.fleet.placement);
+        let are_many = |holders| holders > view.merge_above_holders;
+        if !are_many(input.tasks().len().min(placement.workers())) {
             return None;
         }
-        let holders = Some(self.sound_holders(&shared.fleet, input.id())).filter(|holders| holders.len() > least)?;
+        let holders = Some(sound_holders(view, input.id())).filter(|holders| are_many(holders.len()))?;
         let readers = small_readers(stage, port, input, holders.len() as u64);
         let at_once = readers.len().min(placement.slots() as usize);
         let pair_bytes = readers.iter().map(|it| it.pair_bytes).sum::<u64>().checked_div(readers.len() as u64)?;
@@ -98,18 +83,9 @@ impl Query {
         let side = holders.len().max(at_once).isqrt().max(2);
         let (ranges, range_of) = ranges(readers, side, stage.tasks().len());
         let group_size = side.min((ENOUGH_REQUEST_BYTES / pair_bytes.max(1)) as usize);
-        Some(Grid { group_size, groups: groups(holders, group_size), ranges, range_of })
+        Some(Self { group_size, groups: groups(holders, group_size), ranges, range_of })
     }
 
-    /// With those that are still making an output of the stage.
-    fn sound_holders(&self, fleet: &Fleet, stage: StageId) -> Vec<Holder> {
-        let making = self.attempts.iter().filter(|(id, _)| id.task.stage == stage).map(|(_, attempt)| attempt.worker);
-        let ids: BTreeSet<_> = self.graph[stage].winners().filter_map(|winner| winner.holder()).chain(making).collect();
-        ids.into_iter().filter_map(|id| as_relay(fleet, id)).collect()
-    }
-}
-
-impl Grid {
     /// The members of a group take the ranges in turn. Also returns how many were passed over as unsound.
     fn mergers(&self, fleet: &Fleet, range: usize) -> (Vec<Merger>, usize) {
         let mut passed_over = 0;
@@ -122,6 +98,13 @@ impl Grid {
         let mergers = self.groups.iter().filter_map(merger).collect();
         (mergers, passed_over)
     }
+}
+
+/// Returns the holders of the stage's outputs that can merge, with those that are still making one.
+fn sound_holders(view: &View<'_>, stage: StageId) -> Vec<Holder> {
+    let making = view.attempts.of_stage(stage).map(|(_, attempt)| attempt.worker);
+    let ids: BTreeSet<_> = view.graph[stage].winners().filter_map(|winner| winner.holder()).chain(making).collect();
+    ids.into_iter().filter_map(|id| as_relay(view.fleet, id)).collect()
 }
 
 /// Returns the tasks that are better off with mergers, in the order of their partitions.
