@@ -166,6 +166,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Runtime filters of any size](large-runtime-filters.md)
 - [A broadcast spreads through its readers](broadcast-relays.md)
 - [A shuffle's cost follows its bytes, not its pairs](merged-shuffles.md)
+- [Lists of locations spread through their readers](relayed-locations.md)
 - [An idle worker costs next to nothing](idle-workers.md)
 - [Kept plans, whole results and shared runs](whole-results.md)
 - [Partial results that outlast appends and churn](partial-results.md)

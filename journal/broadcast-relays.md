@@ -6,7 +6,7 @@ on 2,500 real workers 90% had the rows after 10 s and the last after 31 s ([wher
 tasks for stuck, and raced 199 of 200. Runtime filters are read in the same way.
 
 ## The design
-The owner puts the readers of each zone in a tree, in the order of their first tasks, and a launch names the worker's ancestors (`owner/query/relays.rs`).
+The owner puts the readers of each zone in a tree, in the order of their first tasks, and a launch names the worker's ancestors (`owner/query/routes/tree.rs`).
 A reader asks its parent for the next piece, and names the rest of the path and the holder. The parent answers from its copy, or fetches the piece once for all
 who ask (`shuffle/read/relay.rs`). So a relay needs no orders, and may be asked before its own task has begun. Lineage and the reader's state machine are unchanged:
 to them a piece came from its holder, or the holder failed.

@@ -74,8 +74,7 @@ of attempts that lose, and makes mergers hold a whole stage. We kept pulling.
 | Deleting `congestion.rs` | Kept. It is about restores, not pairs. Without it, a query on 64 simulated workers under churn took the same 63 s, but `restores-fill-the-links.txt`, on 8, never ended. |
 
 ## What is still quadratic
-- **Shuffle locations.** The owner tells each reading worker of every holder. Long lists are now compressed, from 54 bytes a holder to 22, so 2,500 readers of 2,500 holders take 140 MB.
-  At 10,000 of each it is 2.2 GB over one link. They should spread through the workers, as a broadcast does.
+- **Shuffle locations** were, and now [spread through the readers](relayed-locations.md).
 - **Blocks.** Each producer still has a block and an index entry for each partition, at [3.7 µs](shuffle-width.md#one-hop-or-two) a hop. The sizing bounds that for given data.
 - **A broadcast is built on every worker.** On shared cores a join to 3 MB takes 2.0 times as long on 200 workers as on 25 (1.9 s and 1.0), for 2.4 times the CPU. With cores of their own it is
   1.2 times (simulated). A narrower scan would mend that, and would miss the caches, which go by how a table is cut.

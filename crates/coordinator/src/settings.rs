@@ -194,8 +194,8 @@ pub struct Settings {
     #[arg(long, value_name = "MS", default_value_t = defaults().overlap_after.as_millis() as u64)]
     pub overlap_after_ms: u64,
 
-    /// A shuffle that more workers than this hold, each with little for a reader, is read through a few that merge it. A long list of its
-    /// locations goes to only so many workers in each zone, and each passes it on to as many.
+    /// A shuffle that more workers than this hold, each with little for a reader, is read through a few that merge it.
+    /// A long list of its locations goes to only so many workers in each zone, and each passes it on to as many.
     #[arg(long, value_name = "N", default_value_t = defaults().merge_above_holders)]
     pub merge_above_holders: u32,
 
