@@ -61,8 +61,14 @@ def test_a_long_query_keeps_its_share_of_the_cores_under_a_flood_of_short_ones(s
     def used() -> tuple[int, float]:
         return client.status(long)["stats"]["cpu_ms"], 1000 * cluster.workers[0].cpu_seconds()
 
+    def keep_flooding() -> bool:
+        """The flood lasts as long as the measurement, however quick its queries are."""
+        if client.status(flood[-300])["state"] == "complete":
+            flood.extend(client.submit(short, query_class="dashboard")["id"] for _ in range(50))
+        return used()[1] > before[1] + 6000
+
     before = used()
-    wait_until(lambda: used()[1] > before[1] + 6000, "six seconds of CPU time", 120)
+    wait_until(keep_flooding, "six seconds of CPU time", 120)
     after = used()
     assert client.status(flood[-1])["state"] != "complete", "the flood ended too soon"
     assert part - 0.13 < (after[0] - before[0]) / (after[1] - before[1]) < part + 0.15

@@ -134,3 +134,17 @@ def test_pieces_of_two_cuts_would_be_noticed(start, tpch_oracle):
     rows = loss.client.result(loss.query)
     with pytest.raises(WrongAnswer):
         tpch_oracle.check(SHUFFLE, rows)
+
+
+def test_scans_that_wait_as_long_as_all_the_others_are_not_moved(new_cluster, tpch_on_s3, services, proxy, history):
+    """The tests above count on every worker's keeping some of the scan."""
+    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=COORDINATOR, worker=WORKER)
+    client = cluster.start(coordinators=1, workers=4).client(history=history)
+    proxy.set(median_ms=3000, p99_ms=3000)
+    query = client.submit(SHUFFLE)["id"]
+    wait_until(lambda: client.profile(query).where(stage=1, end="won"), "the scan to end")
+    proxy.set()
+
+    assert len(client.profile(query).where(stage=0, end="won")) > 4
+    assert not client.profile(query).where(stage=0, end="returned")
+    client.result(query)

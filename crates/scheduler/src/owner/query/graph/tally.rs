@@ -11,6 +11,7 @@ const MOST_OPERATORS: usize = 200;
 #[derive(Debug)]
 pub struct Tally {
     profile: StageProfile,
+    least_store_wait_us: Option<u64>,
     sampled_tasks: u32,
     sampled_partition_bytes: Vec<u64>,
 }
@@ -34,7 +35,7 @@ impl Tally {
             operators: Vec::new(),
             optimizations: definition.optimizations.clone(),
         };
-        Self { profile, sampled_tasks: 0, sampled_partition_bytes: Vec::new() }
+        Self { profile, least_store_wait_us: None, sampled_tasks: 0, sampled_partition_bytes: Vec::new() }
     }
 
     pub fn profile(&self) -> &StageProfile {
@@ -51,6 +52,11 @@ impl Tally {
             .run_us
             .saturating_sub(metrics.blocked_us + metrics.paused_us)
             .checked_div(self.profile.tasks_finished.into())
+    }
+
+    /// The least time that a finished task has waited for the store, among those that read from it.
+    pub fn least_store_wait_us(&self) -> u64 {
+        self.least_store_wait_us.unwrap_or(0)
     }
 
     pub fn mean_bytes(&self) -> u64 {
@@ -77,6 +83,8 @@ impl Tally {
             profile.rows += output.rows;
             profile.bytes += output.bytes;
             profile.slowest_task_us = profile.slowest_task_us.max(output.metrics.run_us);
+            let waited = Some(output.metrics.store_wait_us).filter(|_| output.metrics.store_bytes > 0);
+            self.least_store_wait_us = self.least_store_wait_us.into_iter().chain(waited).min();
             profile.metrics = profile.metrics.plus(output.metrics);
             add_operators(&mut profile.operators, &output.operators);
             for (name, times) in &output.optimizations {

@@ -187,6 +187,7 @@ impl Speculation {
         let may_take_back = !stage.is_result() && self.thefts.get(&id.task).is_none_or(|&it| it < MOST_THEFTS);
         let take_back = may_take_back.then_some(Decision::TakeBack(id));
         let is_guess = stage.tally().profile().tasks_finished == 0;
+        let usual_wait_us = (stage.tally().least_store_wait_us() as f64 * LEAST_SPEED_UP) as u64;
         match () {
             () if attempt.straggler || attempt.paused || !is_alone => None,
             () if end_s.is_infinite() => race,
@@ -196,6 +197,8 @@ impl Speculation {
             () if stage.inquiry.is_asking(index, attempt.worker) => None,
             // Until it reports it seems not to have begun, though it may be about to end.
             () if attempt.metrics == TaskMetrics::default() => None,
+            // Bytes come only after the store's latency, which a new attempt would pay again.
+            () if attempt.piece.is_none() && (1..usual_wait_us).contains(&attempt.metrics.store_wait_us) => None,
             () if size.whole.seconds() < LEAST_WORK_S || !view.may_relaunch => None,
             () if is_guess && !is_slow => None,
             () if has_done_little && !is_guess => take_back.or(race),
