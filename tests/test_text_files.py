@@ -97,6 +97,9 @@ REFUSED = {
     "details.csv": ("Exported,2024-01-01\n" + CSV, 2, "title"),
     "units.csv": (HEADER + ",,,EUR,\n" + "".join(LINES), 2, "units"),
     "totals.csv": (CSV + "Total,,,1241.75,\n", 5, "totals"),
+    "psql.csv": ("town\nBonn\nKiel\n(2 rows)\n", 4, "count of the rows"),
+    "sqlcmd.csv": ("n\r\n1\r\n2\r\n\r\n(2 rows affected)\r\n", 5, "count of the rows"),
+    "sqlplus.csv": ("n\n1\n\n1 row selected.\n\n", 4, "count of the rows"),
     "no_header.csv": ("".join(LINES), 1, "row of values"),
     "one_row.csv": (LINES[0], 1, "row of values"),
     "no_header_above_codes.csv": ("ann,00501\nbob,00777\n", 1, "row of values"),
@@ -157,6 +160,12 @@ def test_a_part_without_a_header_is_told_by_the_other_files(folders):
 def test_text_stays_text(folders, value):
     table = folders.table({"a.csv": written([["n", "code"], [1, 5], [2, value]])})
     assert folders.rows(f"SELECT code FROM {table} ORDER BY n") == [("5",), (value,)]
+
+
+def test_values_that_differ_only_in_their_last_zeros_stay_apart(folders):
+    files = {"a.csv": "version,price\n1.1,27.50\n1.9,7.5\n2,0\n2.0,0.0\n1.10,27.50\n", "b.csv": "price\n27.5\n"}
+    rows = folders.rows(f"SELECT version, price FROM {folders.table(files)} ORDER BY 1")
+    assert rows == [("1.1", 27.5), ("1.10", 27.5), ("1.9", 7.5), ("2", 0), ("2.0", 0), (None, 27.5)]
 
 
 def test_types_are_those_that_hold_every_value(folders):

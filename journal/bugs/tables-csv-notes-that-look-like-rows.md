@@ -3,12 +3,13 @@ Kind: wrong. State: open.
 
 **Found by** an independent test of files as people save them.
 
-**Showed.** A comment, a title, or a footer such as `(2 rows)` is read as data if it has as many fields as the rows, and the columns are text. So is a row of totals that is not the last.
+**Showed.** A comment, a title, or a footer such as `End of list` is read as data if it has as many fields as the rows, and the columns are text. So is a row of totals that is not the last.
 A file without a header loses its first row if that has only words which do not recur below it.
 
 **Cause.** A CSV file does not say which of its lines are data. These lines differ from rows and from a header neither in their shape nor in their types.
 
-**Fix.** None is known that does not refuse sound files of text.
+**Fix.** In part. The counts with which SQL shells end their output, such as `(2 rows)`, are refused like a row of totals. For the rest none is known that does not refuse sound files of text:
+`Bonn,west` above `Kiel,north` has the shape of `town,region` above it.
 
 **Workaround.** Remove such lines, and give each file a header. Or declare the table, with `skip_header_line_count` and `skip_footer_line_count`.
 

@@ -8,7 +8,7 @@ use indexmap::IndexMap;
 use itertools::{Itertools, izip};
 
 use super::header::FirstCell;
-use super::types::{Observed, Scalars, candidates};
+use super::types::{Observed, Scalars, TrailingZeros, candidates};
 use super::{Found, whole_records};
 use crate::fault::{Fault, LineError};
 use crate::framing::{QUOTE, Window, swap_line_ends};
@@ -128,7 +128,7 @@ fn read(body: Window<'_>, mut dialect: CsvDialect) -> Result<Option<Found>, Faul
     let text = whole_records(body, &Syntax::Csv(dialect))?;
     // The header, the first row, and the latest. The rows between those are in `others`.
     let (mut kept, mut others, mut rows) = (Vec::<Kept>::new(), Vec::new(), 0);
-    let mut first_cells = Vec::<FirstCell>::new();
+    let (mut first_cells, mut zeros) = (Vec::<FirstCell>::new(), Vec::<TrailingZeros>::new());
     let (candidates, has_semicolons) = (candidates(), dialect.separator == b';');
     let observe = |columns: &mut [Observed], row: &Kept| {
         for (column, cell) in columns.iter_mut().zip(&row.cells).filter(|(_, cell)| !cell.is_empty()) {
@@ -149,9 +149,11 @@ fn read(body: Window<'_>, mut dialect: CsvDialect) -> Result<Option<Found>, Faul
         let row = Kept::of(at, row);
         if kept.is_empty() {
             first_cells.extend(row.cells.iter().map(|cell| FirstCell::new(cell)));
+            zeros.resize_with(row.cells.len(), TrailingZeros::default);
         } else {
             let values = first_cells.iter_mut().zip(&row.cells).filter(|(_, cell)| !is_missing(cell));
             values.for_each(|(first, cell)| first.compare(cell));
+            zeros.iter_mut().zip(&row.cells).for_each(|(zeros, cell)| zeros.observe(cell));
         }
         kept.push(row);
         Ok(())
@@ -169,6 +171,11 @@ fn read(body: Window<'_>, mut dialect: CsvDialect) -> Result<Option<Found>, Faul
     }
     data.first().into_iter().for_each(|first| observe(&mut others, first));
     refuse_values(header, &others, &first_cells)?;
+    for (column, zeros) in others.iter_mut().zip(zeros) {
+        if zeros.tell_values_apart && column.data_type().is_floating() {
+            *column = Observed::text();
+        }
+    }
     let columns = name_columns(header, others)?;
     dialect.empty_fields = header.cells.len() - columns.len();
     dialect.header_bytes = data.first().map_or(text.len(), |first| first.at) as u64;

@@ -1,5 +1,7 @@
 //! Which types hold all the values that have been seen in a column.
 
+use std::collections::HashMap;
+
 use arrow::datatypes::{DataType, Field, TimeUnit};
 use indexmap::IndexMap;
 
@@ -59,6 +61,24 @@ impl Scalars {
             has_digits: text.bytes().any(|byte| byte.is_ascii_digit()),
             has_doubtful_point,
             has_decimal_point: parts.is_some() && !has_doubtful_point,
+        }
+    }
+}
+
+/// Finds two texts of a CSV column that a double would merge, as it would the versions `1.1` and `1.10`.
+#[derive(Default)]
+pub struct TrailingZeros {
+    /// The length of each fraction's text, by the bits of its double.
+    lengths: HashMap<u64, usize>,
+    pub tell_values_apart: bool,
+}
+
+impl TrailingZeros {
+    pub fn observe(&mut self, cell: &str) {
+        // Programs write whole numbers in several ways, such as `0` or `0.0` among prices.
+        let number = cell.parse::<f64>().ok().filter(|it| it.fract().abs() > 0.0 && !cell.contains(['e', 'E']));
+        if let Some(number) = number {
+            self.tell_values_apart |= *self.lengths.entry(number.to_bits()).or_insert(cell.len()) != cell.len();
         }
     }
 }

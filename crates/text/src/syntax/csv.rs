@@ -138,6 +138,16 @@ fn refuse_totals(row: &Row<'_>) -> Result<(), String> {
     }
 }
 
+/// For the last row of a file. SQL shells end their output with `(2 rows)`, `(2 rows affected)` or `2 rows selected.`
+fn refuse_count_of_rows(row: &Row<'_>) -> Result<(), String> {
+    let line = row.line.trim();
+    let count = line.strip_prefix('(').and_then(|it| it.strip_suffix(')')).or(line.strip_suffix(" selected."));
+    match count.and_then(|it| it.split_once(" row")).is_some_and(|(number, _)| number.parse::<u64>().is_ok()) {
+        true => Err("it looks like a count of the rows above it; remove it".into()),
+        false => Ok(()),
+    }
+}
+
 /// `ends_file` says that no text follows.
 pub fn decode(text: &str, ends_file: bool, dialect: &CsvDialect, record: &mut Record) -> Result<usize, Fault> {
     let (mut rows, mut buffer) = (0, String::new());
@@ -145,6 +155,7 @@ pub fn decode(text: &str, ends_file: bool, dialect: &CsvDialect, record: &mut Re
     for_each_row(text, dialect, |start, row| {
         if ends_file && start + row.line.len() >= end_of_rows {
             refuse_totals(row)?;
+            refuse_count_of_rows(row)?;
         }
         check_row(row, &record.keys)?;
         for member in &mut record.members {
