@@ -1,5 +1,5 @@
-# Ended queries do not leave an etcd that has reached its quota until its alarm is disarmed
-Kind: hang. State: open.
+# Ended queries did not leave an etcd that had reached its quota until its alarm was disarmed
+Kind: hang. State: fixed.
 
 **Found by** an independent test of the operator's manual.
 
@@ -9,9 +9,12 @@ Kind: hang. State: open.
 
 **Tried.** Nesting those two puts in a transaction, which the quota once overlooked. etcd 3.6.18 counts them at any depth.
 
-**What a fix takes.** A purge that only deletes. The manifest would wait in the store, and deleting `cluster/purged` would stop all acceptances until somebody
-has published it. Readers, backups and the previous release would all have to understand a missing mark, so it is a new format of the ledger.
+**Fix.** A purge that only deletes (`ledger/archive/deferred.rs`). Deleting `cluster/purged` stops all acceptances and publications, and sends readers to the store, where the next manifest is
+created once. When etcd takes puts again, any coordinator publishes that manifest and sets the mark.
 
-**Workaround.** See that the store takes writes, then defragment etcd and disarm its alarm. If the alarm comes back, raise `--quota-backend-bytes` first. The ended queries then leave.
+A chain of manifests in the store was weighed. It needs a way to close the chain, and no query can end while etcd is full, so one is enough. A second key in place of the missing mark
+would add a condition to every acceptance.
 
-**Test.** `tests/known_issues/test_full_etcd.py::test_ended_queries_leave_a_full_etcd`
+**Cost.** An earlier release does not understand the missing mark. So this is not done while the ledger has a heartbeat of another version, and none may start until the alarm has been disarmed and this release has run.
+
+**Test.** `tests/faults/test_full_etcd.py`, and the seeded races of `crates/ledger/src/archive/simulation.rs`, whose etcd now fills up and empties at random

@@ -12,6 +12,7 @@ from harness.services.iceberg_rest import IcebergRest
 from harness.services.s3 import s3_env
 from harness.services.trap import Trap
 from harness.system.files import matches
+from harness.system.relay import Relay
 from harness.workloads.shared_files import on_disk
 from harness.workloads.upkeep import files_and_snapshots, jobs, tended
 from harness.workloads.writes import Place, reachable_files, stored_files
@@ -127,6 +128,29 @@ def test_a_statement_whose_acceptance_is_held_up_does_not_fail_for_a_compaction(
         note.release()
         assert update.result() == [(1,)]
         assert place.run("SELECT n FROM t ORDER BY n") == [(2,), (3,), (9,)]
+
+
+def test_a_statement_that_is_slow_to_reach_the_ledger_does_not_fail_for_a_job(new_cluster, etcd, tmp_path):
+    def compact_before_its_acceptance():
+        slow.freeze()
+        counts.extend(own.run("ALTER TABLE t EXECUTE optimize(automatic => true)"))
+        threading.Timer(1, slow.thaw).start()
+
+    with Relay(etcd.members[0].endpoint) as relay:
+        ledger, counts = etcd.new_url(), []
+        cluster = new_cluster(None, ledger=ledger, coordinator={"catalog": f"w=warehouse:{tmp_path}/w"}).start(1, 1)
+        own = Place(cluster.client(), "w", "")
+        own.run(f"CREATE TABLE t (n) WITH ({tended()}) AS VALUES 1, 2")
+        own.run("INSERT INTO t VALUES 3")
+        slow = cluster.add_coordinator(ledger=f"etcd://{relay.endpoint}/{ledger.rpartition('/')[2]}")
+        cluster.wait_ready()
+        # The acceptance is the first request that names this key.
+        relay.before[b"owner/held_up"] = compact_before_its_acceptance
+
+        updated = Client([slow.url]).query(f"UPDATE w.{own.schema}.t SET n = 9 WHERE n = 1", id="held_up").rows
+
+        assert (counts, updated) == ([(3,)], [(1,)])
+        assert own.run("SELECT n FROM t ORDER BY n") == [(2,), (3,), (9,)]
 
 
 def test_a_running_query_keeps_its_files_until_it_ends(new_cluster, services, s3, proxy):

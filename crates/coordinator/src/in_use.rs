@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_catalog::{Deletion, InUse, Intent, LiveWrite, Queries};
-use holdfast_ledger::{Found, Ledger};
+use holdfast_ledger::{Found, Ledger, Vetoed};
 use holdfast_protocol::{Change, ErrorCode, NodeId, QueryError, QueryId, QueryLog, QueryState};
 use moka::sync::Cache;
 use parking_lot::Mutex;
@@ -124,8 +124,11 @@ impl<'a> LiveQueries<'a> {
     /// It leaves out the query of `own`.
     pub async fn in_use(&self, own: &Intent) -> Result<InUse, QueryError> {
         // A query that is accepted after its table was dropped has no claim to its rows.
-        if !own.drops() {
-            self.await_submissions(own).await;
+        let silent = if own.drops() { Vec::new() } else { self.await_submissions(own).await };
+        // A write that they accepted later would fail at its commit, having read files that the compaction has replaced.
+        if own.is_automatic_compaction() {
+            try_join_all(silent.into_iter().map(|node| self.ledger.veto_submissions(node, Vetoed::WritesOfRows)))
+                .await?;
         }
         self.of_accepted(own).await
     }
@@ -184,17 +187,19 @@ impl<'a> LiveQueries<'a> {
         Ok(in_use)
     }
 
-    async fn await_submissions(&self, own: &Intent) {
+    /// Returns the coordinators that have not answered in time.
+    async fn await_submissions(&self, own: &Intent) -> Vec<NodeId> {
         let wait = if own.is_only_choosing() { WAIT_BEFORE_CHOOSING } else { WAIT_BEFORE_DELETING };
         let (peers, deletion) = (self.membership.members(), Arc::new(Deletion::by(own)));
         let of_peers = join_all(peers.iter().map(|peer| self.await_peer(peer, &deletion, wait)));
         let here = tokio::time::timeout(wait, self.being_planned.await_submissions(Some(deletion.clone())));
-        let _ = tokio::join!(of_peers, here);
+        let (silent, here) = tokio::join!(of_peers, here);
+        silent.into_iter().flatten().chain(here.is_err().then(|| self.membership.own_id())).collect()
     }
 
-    async fn await_peer(&self, peer: &Member, deletion: &Deletion, wait: Duration) {
-        if tokio::time::timeout(wait, self.membership.await_submissions(self.ledger, peer, deletion)).await.is_err() {
-            self.being_planned.unreached.0.insert(peer.id, Instant::now());
-        }
+    async fn await_peer(&self, peer: &Member, deletion: &Deletion, wait: Duration) -> Option<NodeId> {
+        tokio::time::timeout(wait, self.membership.await_submissions(self.ledger, peer, deletion)).await.err()?;
+        self.being_planned.unreached.0.insert(peer.id, Instant::now());
+        Some(peer.id)
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::ready;
 use futures::stream::FuturesUnordered;
-use holdfast_ledger::Ledger;
+use holdfast_ledger::{Ledger, Vetoed};
 use holdfast_protocol::{ENGINE_VERSION, Heartbeat, NodeId, QueryId, codec};
 use holdfast_retry::{SilentPeers, Unanswered};
 use holdfast_scheduler::owner::NodeState;
@@ -108,6 +108,10 @@ impl Membership {
         }
     }
 
+    pub fn own_id(&self) -> NodeId {
+        self.me.id
+    }
+
     pub fn members(&self) -> Vec<Member> {
         self.members.borrow().clone()
     }
@@ -189,7 +193,9 @@ impl Membership {
 
     /// Vetoes the submissions of a node that seems to have exited. True if it can accept none of them any more.
     async fn veto_if_gone(&self, ledger: &Ledger, node: NodeId, url: &str) -> bool {
-        !self.has_a_pulse(node) && self.has_exited(node, url).await && ledger.veto_submissions(node).await.is_ok()
+        !self.has_a_pulse(node)
+            && self.has_exited(node, url).await
+            && ledger.veto_submissions(node, Vetoed::All).await.is_ok()
     }
 
     fn has_a_pulse(&self, node: NodeId) -> bool {

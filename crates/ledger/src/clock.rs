@@ -97,6 +97,11 @@ impl Clock {
         micros(self.earliest())
     }
 
+    /// Whether the ledger has taken no heartbeat for a while.
+    pub fn stands_still(&self) -> bool {
+        self.read(|count, at| count.latest(at) > count.earliest(at))
+    }
+
     /// Whatever any coordinator has dated by this time is at least `age` old.
     pub fn us_before(&self, age: Duration) -> i64 {
         self.earliest_us().saturating_sub(micros(age.saturating_add(LEASE)))

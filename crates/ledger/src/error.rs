@@ -4,6 +4,9 @@ use holdfast_protocol::keys::PAIRING;
 use holdfast_protocol::{ErrorCode, QueryError};
 use object_store::path::Path;
 
+/// The text of etcd's `ErrNoSpace`.
+pub(crate) const ETCD_IS_FULL: &str = "database space exceeded";
+
 #[derive(Debug, thiserror::Error)]
 pub enum LedgerError {
     #[error("{0:?} is not a ledger: use etcd://host:port[,host:port...][/prefix] or file:///path")]
@@ -94,6 +97,11 @@ pub enum LedgerError {
 }
 
 impl LedgerError {
+    /// Whether etcd has reached its quota, and so takes deletions but no puts.
+    pub(crate) fn is_full(&self) -> bool {
+        matches!(self, Self::Unavailable(reason) if reason.contains(ETCD_IS_FULL))
+    }
+
     /// Whether this ledger can never be used with this store, however long one waits.
     pub fn is_final(&self) -> bool {
         use LedgerError::*;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use holdfast_protocol::QueryId;
 use tokio::time::timeout;
 
+use crate::archive::IS_FROZEN;
 use crate::kv::{Condition, Create, Created, Write};
 use crate::{Ledger, LedgerError, keys};
 
@@ -37,6 +38,10 @@ impl Ledger {
         is_running: bool,
     ) -> Result<Created, LedgerError> {
         let (mut version, mut may_have_left_key) = (self.archive.view().version, false);
+        // As a condition, version 0 would be met by a mark that has been deleted.
+        if version == 0 {
+            version = self.latest_view().await?.version;
+        }
         while !self.is_archived(query, version, is_running).await? {
             let condition = Some(Condition::MarkAtMost(keys::PURGED.into(), version));
             match self.kv.create(Create { condition, ..create.clone() }).await? {
@@ -45,7 +50,7 @@ impl Ledger {
             }
             let later = self.latest_view().await?.version;
             if std::mem::replace(&mut version, later) == later {
-                return Err(LedgerError::Unavailable(format!("{} is gone", keys::PURGED)));
+                return Err(LedgerError::Unavailable(IS_FROZEN.into()));
             }
         }
         // `ended/<query>` may still be the fence for a peer, and goes with the next purge.

@@ -19,10 +19,10 @@
 //! | `refused/<day>.<random>` | The audit log's line for a final refusal, if the store has not taken it in time. | until that is in the store |
 //! | `verdict/<query>.<token>` | How a retired write ended, and which attempts it prepared. | until its files are collected |
 //! | `manifest/<version>` | The runs of the archive, which has the retired queries that have left the ledger. | until `cluster/purged` is higher |
-//! | `cluster/purged` | The latest manifest whose queries may have lost their keys here. | for ever |
+//! | `cluster/purged` | The latest manifest whose queries may have lost their keys here. | for ever, except while a manifest waits in the store (`archive/deferred.rs`) |
 //! | `cluster/expired` | The time by which a query must have ended to have expired. | for ever |
 //! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
-//! | `veto/<node>.<period>` | Nothing. That coordinator may accept no query which it began to plan in this period. | as long as its heartbeat |
+//! | `veto/<node>.<period>[.rows]` | Nothing. That coordinator may accept no query, or no write of rows, which it began to plan in this period. | as long as its heartbeat |
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
 //! | `cluster/sequence`, `cluster/time` | What shows that the ledger has not gone back in time. | for ever |
 //! | `cluster/condemned`, `cluster/proven` | The finding that it has. | until `holdfast adopt` lifts it |
@@ -84,6 +84,7 @@ pub use outline::{abridge, abridge_to};
 pub use retire::{Digest, Footprint, History, shrink};
 pub use stored::{RECORDS, names_a_record};
 pub use sweeps::Sweeps;
+pub use vetoes::Vetoed;
 
 /// A handle on the ledger. Clones share their connections.
 #[derive(Clone)]

@@ -13,7 +13,7 @@ use crate::format::Format;
 use crate::kv::{Create, Created, Pair, Read, Write};
 use crate::retire::Remains;
 use crate::stored::{Lifetime, Stored, Unpacked};
-use crate::vetoes::veto_for;
+use crate::vetoes::vetoes_of;
 use crate::{Ledger, LedgerError, format, keys};
 
 /// A thousand queued queries of this size fill a sixteenth of etcd's default quota.
@@ -94,7 +94,7 @@ impl Ledger {
             // Retiring frees every position again. Without the fence, a zombie could take one and believe it.
             fence: Some(keys::ended(query)),
             condition: None,
-            veto: veto_for(record),
+            vetoes: vetoes_of(record),
             then: takes_ownership.then(|| owner_hint(query, record.writer)).into_iter().collect(),
         };
         let bytes = create.value.len() as u64;
@@ -126,7 +126,7 @@ impl Ledger {
             value: values[0].clone(),
             fence: Some(keys::ended(query)),
             condition: None,
-            veto: veto_for(&records[0]),
+            vetoes: vetoes_of(&records[0]),
             then: later.chain([owner_hint(query, records[0].writer)]).collect(),
         };
         match self.create_unless_archived(query, create).await? {
@@ -181,7 +181,7 @@ impl Ledger {
         ];
         let [acknowledged, first, later, mut ended, purged, expired] = self.kv.read_each(reads).await?;
         let (mut acknowledged, expired_by_us) = (mark_in(acknowledged)?, expired_by_us(expired)?);
-        let lookup = self.find_archived(query, mark_in(purged)?.unwrap_or(0));
+        let lookup = self.find_purged(query, mark_in(purged)?);
         let archived = match self.kv.is_atomic() {
             true if !ended.is_empty() => None,
             // Only a coordinator of an earlier release, woken from a long freeze, can have accepted an archived id.

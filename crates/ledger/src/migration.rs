@@ -32,14 +32,15 @@ impl Ledger {
         // In a folder the order counts: each key is read before those that a peer writes ahead of it.
         let [rewound, identity] = [REWOUND, keys::IDENTITY].map(|key| Read::Has(key.into()));
         let [stamp, purged] = [STAMP, keys::PURGED].map(|key| Read::Mark(key.into()));
-        let [rewound, stamp, heartbeats, identity, purged] = self
-            .gate
-            .back_end
-            .read_each([rewound, stamp, Read::Keys(keys::HEARTBEAT.into()), identity, purged])
-            .await?;
+        let [heartbeats, manifests] = [keys::HEARTBEAT, keys::MANIFEST].map(|table| Read::Keys(table.into()));
+        let [rewound, stamp, heartbeats, identity, purged, manifests] =
+            self.gate.back_end.read_each([rewound, stamp, heartbeats, identity, purged, manifests]).await?;
         // From 0.3 on, a coordinator gives the ledger an identity before its first heartbeat.
         let has_old_keys = !rewound.is_empty() || !stamp.is_empty() || (!heartbeats.is_empty() && identity.is_empty());
-        if purged.is_empty() && (has_old_keys || self.read_text(SEQUENCE_OBJECT).await?.is_some()) {
+        if purged.is_empty()
+            && manifests.is_empty()
+            && (has_old_keys || self.read_text(SEQUENCE_OBJECT).await?.is_some())
+        {
             return Err(LedgerError::NotMigrated { command: self.adopt_command(store) });
         }
         self.begin_archive(shut_out()).await

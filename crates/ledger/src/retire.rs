@@ -266,7 +266,7 @@ impl Ledger {
         if let Some(pair) = ended.pop() {
             return format::decode(&pair.value).map(Some);
         }
-        match self.find_archived(query, mark_in(purged)?.unwrap_or(0)).await? {
+        match self.find_purged(query, mark_in(purged)?).await? {
             Some(entry) => self.archived_remains(entry, expired_by_us(expired)?).await.map(Some),
             None => Ok(None),
         }

@@ -2,7 +2,7 @@
 //!
 //! A closed port and a heartbeat that stands still do not prove an exit: a firewall can cause both. So a peer that is about
 //! to rely on the exit first vetoes that node's submissions. If the node is alive after all, its clients get 503, and
-//! their next tries are planned anew.
+//! their next tries are planned anew. A job's compaction does the same to the writes of a node that it cannot wait for.
 //!
 //! etcd cannot compare a key that may be absent with a time. So a veto is one key for each short period, and an acceptance
 //! is conditional on the absence of the key for the period in which its planning began.
@@ -26,24 +26,42 @@ fn time_of(ledger_time_us: i64) -> Duration {
     Duration::from_micros(ledger_time_us.max(0) as u64)
 }
 
-/// The key that would veto this record, if it is an acceptance.
-pub(crate) fn veto_for(record: &Record) -> Option<String> {
-    let Some(Entry::Accepted(acceptance)) = record.entries.first() else { return None };
-    Some(keys::veto(record.writer, period_at(time_of(acceptance.context.ledger_time_us))))
+/// Which of a node's submissions a veto stops.
+#[derive(Clone, Copy, Debug)]
+pub enum Vetoed {
+    All,
+    WritesOfRows,
+}
+
+impl Vetoed {
+    fn key(self, node: NodeId, period: u64) -> String {
+        match self {
+            Self::All => keys::veto(node, period),
+            Self::WritesOfRows => keys::veto(node, period) + ".rows",
+        }
+    }
+}
+
+/// The keys that would veto this record, if it is an acceptance.
+pub(crate) fn vetoes_of(record: &Record) -> Vec<String> {
+    let Some(Entry::Accepted(acceptance)) = record.entries.first() else { return Vec::new() };
+    let period = period_at(time_of(acceptance.context.ledger_time_us));
+    let of_write = acceptance.change.as_ref().filter(|change| change.has_rows).map(|_| Vetoed::WritesOfRows);
+    of_write.into_iter().chain([Vetoed::All]).map(|vetoed| vetoed.key(record.writer, period)).collect()
 }
 
 impl Ledger {
-    /// Once this succeeds, the node accepts none of the queries that it has under way. The veto goes with its heartbeat, so
+    /// Once this succeeds, the node accepts none of these queries that it has under way. The veto goes with its heartbeat, so
     /// none is written for a node that has no heartbeat: that one has drained, or has been silent for a minute.
-    pub async fn veto_submissions(&self, node: NodeId) -> Result<(), LedgerError> {
+    pub async fn veto_submissions(&self, node: NodeId, which: Vetoed) -> Result<(), LedgerError> {
         let now = time_of(self.clock.now_us());
         // The node's clock may be a little ahead of this one.
         let periods = period_at(now.saturating_sub(REACH))..=period_at(now + clock::LEASE);
-        let reads = [keys::heartbeat(node), keys::veto(node, *periods.end())].map(Read::Has);
+        let reads = [keys::heartbeat(node), which.key(node, *periods.end())].map(Read::Has);
         let [heartbeat, vetoed] = self.kv.read_each(reads).await?;
         if heartbeat.is_empty() || !vetoed.is_empty() {
             return Ok(());
         }
-        self.kv.write(periods.map(|period| Write::Hint(keys::veto(node, period), "".into())).collect()).await
+        self.kv.write(periods.map(|period| Write::Hint(which.key(node, period), "".into())).collect()).await
     }
 }

@@ -1,6 +1,7 @@
 //! The duties that move ended queries to the archive, and let them expire there.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use holdfast_ledger::{LedgerError, RECORDS, Summary};
@@ -21,7 +22,9 @@ impl Collector {
             write_archived_queries(batch, &audit.files, &settings.prices)
         };
         // Half a period, so that each query has its audit line within a whole one.
-        ledger.archive(self.period(Duty::Audit) / 2, on_batch).await
+        let patience = self.period(Duty::Audit) / 2;
+        // The clock of a full etcd stands still, so no patience would ever run out.
+        ledger.archive(if ledger.clock().stands_still() { Duration::ZERO } else { patience }, on_batch).await
     }
 
     pub(super) async fn expire(&self) -> Result<(), LedgerError> {

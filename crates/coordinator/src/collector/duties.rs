@@ -80,8 +80,9 @@ impl Collector {
             for (duty, name) in DUTIES {
                 // What will be due before the next tick is due now.
                 let period = collector.period(duty) - tick / 2;
-                // A full etcd takes no heartbeats, so its clock stands still until it has been compacted.
-                let uncounted = if duty == Duty::Ledger { moved_at.elapsed() } else { Duration::ZERO };
+                // A full etcd takes no heartbeats, so its clock stands still until these have made room.
+                let uncounted =
+                    if matches!(duty, Duty::Ledger | Duty::Archive) { moved_at.elapsed() } else { Duration::ZERO };
                 let is_due = done.since(name) + uncounted >= period + LEAST_WAIT_FOR_PEER.max(period / 2) * rank;
                 if is_due && tried_at.get(&duty).is_none_or(|at| at.elapsed() >= period) && running.insert(duty) {
                     tried_at.insert(duty, Instant::now());

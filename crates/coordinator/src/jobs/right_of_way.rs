@@ -5,7 +5,7 @@
 //!
 //! | | shows itself | then looks for | and if it finds one |
 //! |---|---|---|---|
-//! | A compaction, at its commit | as prepared, in the ledger | live rivals, once the submissions under way are accepted | gives up the partitions that they may have read |
+//! | A compaction, at its commit | as prepared, in the ledger | live rivals, once the submissions under way are accepted or vetoed | gives up the partitions that they may have read |
 //! | A rival, once it is planned | as a submission that is being accepted | a prepared compaction, and then one that has committed since its pin | is planned again after that |
 //!
 //! So a user's statement always wins, and a steady stream of them would let no compaction through. A compaction therefore has
@@ -26,8 +26,8 @@ pub(super) const COMPACTION: &str = "optimize";
 const RIGHT_OF_WAY: Duration = Duration::from_secs(3);
 /// A commit that takes longer is held up by its catalog, and a rival's would be too.
 const LONGEST_WAIT_FOR_COMMIT: Duration = Duration::from_secs(120);
-/// A compaction waits only a few seconds for a submission. One that has been held up for this long since its look, by the storage
-/// or by a freeze, looks again.
+/// A compaction waits only a few seconds for a submission, and then vetoes it. One that has been held up for this long since its
+/// look, by the storage or by a freeze, looks again, since a veto does not last.
 pub const LOOK_LASTS: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
 

@@ -105,6 +105,19 @@ impl Ledger {
     where
         F: Future<Output = Result<(), LedgerError>>,
     {
+        match self.archive_round(patience, &audit).await {
+            Err(error) if error.is_full() && self.may_defer().await? => {
+                self.defer(self.write_all_waiting(&audit).await?).await?;
+                self.archive_round(Duration::MAX, &audit).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn archive_round<F>(&self, patience: Duration, audit: &impl Fn(Vec<Summary>) -> F) -> Result<(), LedgerError>
+    where
+        F: Future<Output = Result<(), LedgerError>>,
+    {
         let view = self.latest_view().await?;
         let newest_us = view.runs.iter().filter_map(|run| objects::time_of(&run.info.name)).max().unwrap_or(0);
         let mut is_due = self.clock.now_us().abs_diff(newest_us) >= patience.as_micros() as u64;
@@ -116,10 +129,28 @@ impl Ledger {
             self.purge(&view, archived.iter().flat_map(purge_of).collect()).await?;
             is_due |= waiting.len() >= FULL_BATCH;
             if is_due {
-                self.write_batches(&waiting, &audit).await?;
+                self.write_batches(&waiting, audit, |run| self.publish_run(run)).await?;
             }
         }
         if is_due { self.archive_acknowledgements(&view).await } else { Ok(()) }
+    }
+
+    /// Writes runs for all the retired queries that the archive lacks, and publishes none.
+    async fn write_all_waiting<F>(&self, audit: &impl Fn(Vec<Summary>) -> F) -> Result<Vec<RunInfo>, LedgerError>
+    where
+        F: Future<Output = Result<(), LedgerError>>,
+    {
+        let (view, mut from, mut runs) = (self.latest_view().await?, Some(keys::ENDED.to_owned()), Vec::new());
+        while let Some(start) = from {
+            let retired;
+            (retired, from) = self.queries_in(keys::ENDED, start).await?;
+            let keep = |run| {
+                runs.push(run);
+                std::future::ready(Ok(()))
+            };
+            self.write_batches(&self.sort_out(&view, retired).await?.1, audit, keep).await?;
+        }
+        Ok(runs)
     }
 
     /// Some queries that have a key in `table`, from one key on; and where to go on.
@@ -168,9 +199,15 @@ impl Ledger {
         Ok(())
     }
 
-    async fn write_batches<F>(&self, queries: &[QueryId], audit: &impl Fn(Vec<Summary>) -> F) -> Result<(), LedgerError>
+    async fn write_batches<F, G>(
+        &self,
+        queries: &[QueryId],
+        audit: &impl Fn(Vec<Summary>) -> F,
+        mut on_run: impl FnMut(RunInfo) -> G,
+    ) -> Result<(), LedgerError>
     where
         F: Future<Output = Result<(), LedgerError>>,
+        G: Future<Output = Result<(), LedgerError>>,
     {
         let reads = Vec::from_iter(queries.chunks(MAX_WRITES / 2).map(|some| self.read_retired(some)));
         let retired = stream::iter(reads).buffered(REQUESTS_AT_ONCE).map_ok(|some| stream::iter(some).map(Ok));
@@ -198,7 +235,8 @@ impl Ledger {
                 )?;
                 audit(summaries).await?;
             }
-            self.add_run(entries.into_iter().map(|it| Entry { batch: batch.clone(), ..it }).collect()).await?;
+            let entries = entries.into_iter().map(|it| Entry { batch: batch.clone(), ..it }).collect();
+            on_run(self.write_run(entries).await?).await?;
         }
     }
 
@@ -246,8 +284,7 @@ impl Ledger {
         writer.finish().await
     }
 
-    async fn add_run(&self, entries: Vec<Entry>) -> Result<(), LedgerError> {
-        let run = self.write_run(entries).await?;
+    async fn publish_run(&self, run: RunInfo) -> Result<(), LedgerError> {
         let add = |manifest: Manifest, first_version| {
             let is_new = manifest.runs.iter().all(|other| other.name != run.name);
             manifest.with_run(RunInfo { first_version, ..run.clone() }).filter(|_| is_new)
@@ -275,7 +312,7 @@ impl Ledger {
             }
             self.purge(view, deletions).await?;
             if !raised.is_empty() {
-                self.add_run(raised).await?;
+                self.publish_run(self.write_run(raised).await?).await?;
             }
         }
         Ok(())

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 
 use super::run::Run;
-use super::{RUNS_AT_ONCE, objects};
+use super::{IS_FROZEN, RUNS_AT_ONCE, objects};
 use crate::kv::{Condition, Create, Created, MAX_WRITES, Read, Write, numbered};
 use crate::log::mark_in;
 use crate::{Ledger, LedgerError, keys};
@@ -46,6 +46,10 @@ pub struct RunInfo {
 }
 
 impl Manifest {
+    pub fn unpack(version: u64, packed: &[u8]) -> Result<Self, LedgerError> {
+        objects::unpack(&key(version).into(), packed).map_err(|_| LedgerError::Damaged(key(version)))
+    }
+
     /// `None` if the run comes too late.
     pub fn with_run(mut self, run: RunInfo) -> Option<Self> {
         let is_in_time = objects::time_of(&run.name)? >= self.closed_before_us;
@@ -68,12 +72,19 @@ impl View {
         self.runs.iter().map(|run| run.info.last_ended_at_us).max().unwrap_or(0)
     }
 
+    /// The view of a later manifest. It shares what has been read of the runs that both have.
+    fn followed_by(&self, version: u64, packed: &[u8]) -> Result<Arc<Self>, LedgerError> {
+        let manifest = Manifest::unpack(version, packed)?;
+        let run = |it: &RunInfo| self.run(&it.name).cloned().unwrap_or_else(|| Run::new(it.clone()).into());
+        Ok(Arc::new(Self { version, runs: manifest.runs.iter().map(run).collect(), manifest }))
+    }
+
     fn run(&self, name: &str) -> Option<&Arc<Run>> {
         self.runs.iter().find(|run| run.info.name == name)
     }
 }
 
-fn key(version: u64) -> String {
+pub(super) fn key(version: u64) -> String {
     numbered(keys::MANIFEST, version as u32)
 }
 
@@ -82,7 +93,8 @@ impl Ledger {
     /// no open gate.
     pub(crate) async fn begin_archive(&self, also: Write) -> Result<(), LedgerError> {
         let (back_end, key) = (&self.gate.back_end, key(FIRST_VERSION + 1));
-        let [found, purged] = back_end.read_each([Read::Has(key.clone()), Read::Mark(keys::PURGED.into())]).await?;
+        let [found, purged] =
+            back_end.read_each([Read::Keys(keys::MANIFEST.into()), Read::Mark(keys::PURGED.into())]).await?;
         if !found.is_empty() || mark_in(purged)? > Some(FIRST_VERSION) {
             return Ok(());
         }
@@ -96,12 +108,12 @@ impl Ledger {
     /// Takes up the latest manifest once its filters have been fetched. Call about twice a second: a query that finds
     /// this node's manifest out of date has to wait for the store.
     pub async fn follow_archive(&self) -> Result<(), LedgerError> {
-        let (known, view) = (self.archive.view(), self.read_view().await?);
+        let (known, (view, is_frozen)) = (self.archive.view(), self.read_view_and_state().await?);
         let new = view.runs.iter().filter(|run| known.run(&run.info.name).is_none());
         let fetches = Vec::from_iter(new.map(|run| self.archive.reader.prefetch(run)));
         stream::iter(fetches).buffer_unordered(RUNS_AT_ONCE).try_collect::<()>().await?;
         self.install(&view).await;
-        Ok(())
+        if is_frozen { self.publish_deferred().await } else { Ok(()) }
     }
 
     /// The ids of the queries that ended by this time have been freed, under whatever settings.
@@ -132,6 +144,11 @@ impl Ledger {
     }
 
     async fn read_view(&self) -> Result<Arc<View>, LedgerError> {
+        Ok(self.read_view_and_state().await?.0)
+    }
+
+    /// Also says whether the manifest is [frozen](super::deferred).
+    async fn read_view_and_state(&self) -> Result<(Arc<View>, bool), LedgerError> {
         let known = self.archive.view();
         for _ in 0..3 {
             let later = Read::Range { prefix: keys::MANIFEST.into(), from: key(known.version + 1), limit: usize::MAX };
@@ -139,18 +156,20 @@ impl Ledger {
             let latest = later.into_iter().rev().find_map(|it| Some((keys::id_in(&it.key, keys::MANIFEST)?, it.value)));
             // A listing of a folder can miss the latest key, and show one that a zombie has put in a freed place.
             // Such a key is below the mark, which is read afterwards.
-            match (latest, mark_in(purged)?.unwrap_or(0)) {
-                (Some((version, value)), purged) if version >= purged => {
-                    let manifest: Manifest = objects::unpack(&key(version).into(), &value)
-                        .map_err(|_| LedgerError::Damaged(key(version)))?;
-                    let run =
-                        |it: &RunInfo| known.run(&it.name).cloned().unwrap_or_else(|| Run::new(it.clone()).into());
-                    return Ok(Arc::new(View { version, runs: manifest.runs.iter().map(run).collect(), manifest }));
-                }
-                (None, purged) if known.version >= purged => return Ok(known),
-                (None, FIRST_VERSION) => return Ok(Arc::new(View { version: FIRST_VERSION, ..View::default() })),
-                _ => {}
+            let purged = mark_in(purged)?;
+            let view = match (latest, purged.unwrap_or(0)) {
+                (Some((version, value)), purged) if version >= purged => known.followed_by(version, &value)?,
+                (None, purged) if known.version >= purged => known.clone(),
+                (None, FIRST_VERSION) => Arc::new(View { version: FIRST_VERSION, ..View::default() }),
+                _ => continue,
+            };
+            if purged.is_some() || view.version == 0 {
+                return Ok((view, false));
             }
+            return match self.read_deferred(view.version + 1).await? {
+                Some(value) => Ok((known.followed_by(view.version + 1, &value)?, true)),
+                None => Ok((view, true)),
+            };
         }
         Err(LedgerError::Unavailable("the archive's latest manifest was not found".into()))
     }
@@ -162,7 +181,11 @@ impl Ledger {
         change: impl Fn(Manifest, u64) -> Option<Manifest>,
     ) -> Result<Option<Arc<View>>, LedgerError> {
         loop {
-            let view = self.read_view().await?;
+            let (view, is_frozen) = self.read_view_and_state().await?;
+            if is_frozen {
+                self.publish_deferred().await?;
+                return Err(LedgerError::Unavailable(IS_FROZEN.into()));
+            }
             let next = view.version + 1;
             let Some(manifest) = change(view.manifest.clone(), next) else {
                 return Ok(None);
@@ -179,8 +202,14 @@ impl Ledger {
 
     /// Afterwards nobody relies on an earlier manifest, so the keys of the queries in this one may go.
     pub(super) async fn require_version(&self, version: u64) -> Result<(), LedgerError> {
-        self.kv.write(vec![Write::Raise(keys::PURGED.into(), version)]).await?;
-        let [manifests] = self.kv.read_each([Read::Keys(keys::MANIFEST.into())]).await?;
+        let reads = [Read::Keys(keys::MANIFEST.into()), Read::Mark(keys::PURGED.into())];
+        let [mut manifests, purged] = self.kv.read_each(reads).await?;
+        // A full etcd would refuse even a raise that changes nothing.
+        if mark_in(purged)?.is_some_and(|purged| purged < version) {
+            self.kv.write(vec![Write::RaiseIfSet(keys::PURGED.into(), version)]).await?;
+        }
+        // The ledger's latest stays, since `version` may be one that waits in the store.
+        manifests.pop();
         let is_old = |key: &String| keys::id_in::<u64>(key, keys::MANIFEST).is_some_and(|it| it < version);
         let old = manifests.into_iter().map(|pair| pair.key).filter(is_old);
         self.kv.write(old.take(MAX_WRITES).map(Write::Delete).collect()).await

@@ -9,14 +9,15 @@
 //! These invariants keep an id from running twice, and a deposed owner from reviving a log:
 //!
 //! 1. A query's keys are purged from the ledger only after a manifest has the query, and `cluster/purged` has been
-//!    raised to that manifest's version.
+//!    raised to that manifest's version, or [deleted](deferred).
 //! 2. Whoever takes a missing `ended/<query>` to mean "not retired" reads `cluster/purged` afterwards, and looks the
-//!    id up in a manifest of that version or a later one. A write makes the version its condition.
+//!    id up in a manifest of that version or a later one, or in the latest if the mark is missing. A write makes the version its condition.
 //! 3. Objects never change, and all that they say is true. So any number of coordinators may archive or merge at once,
 //!    and stop at any point. That only leaves duplicates and garbage.
 
 mod batch;
 mod bloom;
+mod deferred;
 mod garbage;
 mod manifest;
 mod merge;
@@ -38,6 +39,7 @@ use holdfast_protocol::QueryId;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 
+pub(crate) use self::deferred::IS_FROZEN;
 pub(crate) use self::manifest::View;
 use self::results::ResultsReader;
 pub(crate) use self::run::Entry;
@@ -89,6 +91,14 @@ impl Ledger {
             }
         }
         self.archive.find(&*self.latest_view().await?, version, query).await
+    }
+
+    /// Finds a query whose keys may have been purged, given what was read of `cluster/purged` after those.
+    pub(crate) async fn find_purged(&self, query: &QueryId, purged: Option<u64>) -> Result<Option<Entry>, LedgerError> {
+        match purged {
+            Some(version) => self.find_archived(query, version).await,
+            None => self.find_archived(query, self.latest_view().await?.version).await,
+        }
     }
 
     /// The value that `ended/<query>` had.

@@ -55,6 +55,11 @@ pub fn index(run: &str) -> Path {
     format!("{RUNS}/{run}/index").into()
 }
 
+/// The cluster's id is new after a restore, which uses versions again.
+pub fn deferred_manifest(cluster_id: &str, version: u64) -> Path {
+    format!("{ARCHIVE}/manifests/{cluster_id}.{version}").into()
+}
+
 /// A range of an object.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Message)]
 pub struct Place {

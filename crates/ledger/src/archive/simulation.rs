@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -19,6 +20,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::clock::ORIGIN;
+use crate::error::ETCD_IS_FULL;
 use crate::kv::{Condition, Create, Created, Kv, Pair, Read, Write, numbered};
 use crate::{Appended, Footprint, Found, Ledger, LedgerError, Summary, keys};
 
@@ -34,6 +36,8 @@ enum Sabotage {
     Zombie,
     /// An acknowledgement is purged though it has been raised since it was archived.
     Acknowledgement,
+    /// A late raise of `cluster/purged` ends a freeze.
+    Thaw,
 }
 
 struct Model {
@@ -41,6 +45,8 @@ struct Model {
     /// `None` once the faults are over.
     random: Mutex<Option<StdRng>>,
     is_atomic: bool,
+    /// Whether it takes no puts just now. `None` if it never fills up.
+    is_full: Option<AtomicBool>,
     sabotage: Option<Sabotage>,
 }
 
@@ -55,6 +61,12 @@ impl Model {
             tokio::task::yield_now().await;
         }
         if self.draw(300) == 1 { Err(LedgerError::Unavailable("by the seed".into())) } else { Ok(()) }
+    }
+
+    fn take_put(&self) -> Result<(), LedgerError> {
+        let Some(is_full) = self.is_full.as_ref().filter(|_| self.random.lock().is_some()) else { return Ok(()) };
+        let was_full = is_full.fetch_xor(self.draw(12) == 1, Relaxed);
+        if was_full { Err(LedgerError::Unavailable(ETCD_IS_FULL.into())) } else { Ok(()) }
     }
 
     async fn stall_within_call(&self) -> Result<(), LedgerError> {
@@ -80,12 +92,15 @@ impl Model {
         let (mut pairs, mark) = (self.pairs.lock(), |mark: u64| Bytes::copy_from_slice(&mark.to_be_bytes()));
         match write {
             Write::Put(key, value) | Write::Hint(key, value) => drop(pairs.insert(key, value)),
-            Write::Raise(key, to) if pairs.get(&key) < Some(&mark(to)) => drop(pairs.insert(key, mark(to))),
+            Write::RaiseIfSet(key, _) if !pairs.contains_key(&key) && self.sabotage != Some(Sabotage::Thaw) => {}
+            Write::Raise(key, to) | Write::RaiseIfSet(key, to) if pairs.get(&key) < Some(&mark(to)) => {
+                drop(pairs.insert(key, mark(to)))
+            }
             Write::DeleteMark(key, most) if pairs.get(&key) <= Some(&mark(most)) => drop(pairs.remove(&key)),
             Write::DeleteMark(key, _) if self.sabotage == Some(Sabotage::Acknowledgement) => drop(pairs.remove(&key)),
             Write::Delete(key) => drop(pairs.remove(&key)),
             Write::DeletePrefix(prefix) => pairs.retain(|key, _| !key.starts_with(&prefix)),
-            Write::Raise(..) | Write::DeleteMark(..) => {}
+            Write::Raise(..) | Write::RaiseIfSet(..) | Write::DeleteMark(..) => {}
         }
     }
 
@@ -125,6 +140,7 @@ impl Kv for Model {
     /// Like a folder, it puts the key first and checks afterwards.
     async fn create(&self, Create { key, value, fence, condition, then, .. }: Create) -> Result<Created, LedgerError> {
         self.stall().await?;
+        self.take_put()?;
         let is_new = !self.pairs.lock().contains_key(&key);
         let holds_value = *self.pairs.lock().entry(key.clone()).or_insert(value.clone()) == value;
         self.stall_within_call().await?;
@@ -145,6 +161,9 @@ impl Kv for Model {
 
     async fn write(&self, writes: Vec<Write>) -> Result<(), LedgerError> {
         self.stall().await?;
+        if !writes.iter().all(|it| matches!(it, Write::Delete(_) | Write::DeletePrefix(_) | Write::DeleteMark(..))) {
+            self.take_put()?;
+        }
         self.apply_all(writes).await
     }
 
@@ -266,6 +285,7 @@ impl World {
     /// With the faults over, a new node must be able to move every query out, and then find each.
     async fn settle(&self, ledger: &Ledger) -> Result<(), LedgerError> {
         *self.model.random.lock() = None;
+        ledger.follow_archive().await?;
         let queries = Vec::from_iter(self.told.borrow().keys().cloned());
         for _ in 0..5 {
             for query in &queries {
@@ -289,8 +309,21 @@ impl World {
 
 /// Returns the promises that were broken.
 async fn run(seed: u64, sabotage: Option<Sabotage>) -> BTreeSet<&'static str> {
+    run_on(seed, seed.is_multiple_of(2), None, sabotage).await
+}
+
+async fn run_on_etcd_that_fills_up(seed: u64, sabotage: Option<Sabotage>) -> BTreeSet<&'static str> {
+    run_on(seed, true, Some(AtomicBool::new(false)), sabotage).await
+}
+
+async fn run_on(
+    seed: u64,
+    is_atomic: bool,
+    is_full: Option<AtomicBool>,
+    sabotage: Option<Sabotage>,
+) -> BTreeSet<&'static str> {
     let random = Mutex::new(Some(StdRng::seed_from_u64(seed)));
-    let model = Arc::new(Model { pairs: Mutex::default(), random, is_atomic: seed.is_multiple_of(2), sabotage });
+    let model = Arc::new(Model { pairs: Mutex::default(), random, is_atomic, is_full, sabotage });
     let store = Arc::new(InMemory::new());
     let node = |_| {
         let ledger = Ledger::on(model.clone(), "model", store.clone());
@@ -310,7 +343,19 @@ async fn the_promises_hold_while_queries_move_to_the_archive() {
     let seeds = std::env::var("HOLDFAST_ARCHIVE_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         assert_eq!(run(seed, None).await, BTreeSet::new(), "seed {seed}");
+        assert_eq!(run_on_etcd_that_fills_up(seed, None).await, BTreeSet::new(), "seed {seed}, with a quota");
     }
+}
+
+#[tokio::test]
+async fn a_late_raise_that_ends_a_freeze_breaks_a_promise() {
+    // Few seeds show it, so the search begins at one that did.
+    let mut seed = 286;
+    while run_on_etcd_that_fills_up(seed, Some(Sabotage::Thaw)).await.is_empty() {
+        seed += 1;
+        assert!(seed < 3000, "it goes unnoticed");
+    }
+    println!("it is noticed at seed {seed}");
 }
 
 #[tokio::test]

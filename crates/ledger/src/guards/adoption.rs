@@ -57,6 +57,7 @@ impl Ledger {
         self.gate.open(pairing, identity.clone());
         // This reads the ledger's clock.
         self.census(true).await?;
+        self.publish_deferred().await?;
         let mut lost_runs = Vec::new();
         if adoption == Adoption::Move {
             self.check_store_is_current().await?;

@@ -87,7 +87,7 @@ impl Kv for Gate {
 
     async fn write(&self, writes: Vec<Write>) -> Result<(), LedgerError> {
         self.check()?;
-        let acknowledges = writes.iter().any(|write| matches!(write, Write::Raise(..)));
+        let acknowledges = writes.iter().any(|write| matches!(write, Write::Raise(..) | Write::RaiseIfSet(..)));
         let written = self.back_end.write(writes).await;
         self.unwitnessed.fetch_or(acknowledges, Relaxed);
         self.screen(written)

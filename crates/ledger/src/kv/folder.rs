@@ -199,7 +199,7 @@ impl Folder {
 
     fn create_fenced(&self, create: Create) -> io::Result<Created> {
         let path = self.root.join(&create.key);
-        if create.veto.is_some_and(|veto| self.root.join(veto).exists()) && !path.exists() {
+        if create.vetoes.iter().any(|veto| self.root.join(veto).exists()) && !path.exists() {
             return Err(io::Error::other(super::VETOED));
         }
         let holds_value =
@@ -251,7 +251,8 @@ impl Folder {
                 let (path, (scratch, _locked)) = (self.root.join(key), self.scratch(&value)?);
                 self.in_table(&path, || fs::rename(&scratch, &path))
             }
-            Write::Raise(key, mark) => self.raise(&self.root.join(key), mark),
+            Write::RaiseIfSet(key, _) if !self.root.join(&key).exists() => Ok(()),
+            Write::Raise(key, mark) | Write::RaiseIfSet(key, mark) => self.raise(&self.root.join(key), mark),
             Write::DeleteMark(key, most) => self.delete_mark(&self.root.join(key), most),
             Write::Delete(key) => remove(key),
             Write::DeletePrefix(prefix) => self.keys(&prefix)?.into_iter().try_for_each(remove),

@@ -65,6 +65,8 @@ pub enum Write {
     Hint(String, Bytes),
     /// Sets a mark, unless it is already higher.
     Raise(String, u64),
+    /// Like `Raise`, but a mark that has been deleted stays so. Only an [atomic](Kv::is_atomic) back end is sure of that.
+    RaiseIfSet(String, u64),
     /// A power cut may undo a deletion.
     Delete(String),
     DeletePrefix(String),
@@ -81,8 +83,8 @@ pub struct Create {
     pub fence: Option<String>,
     /// Is checked after the fence. If it fails on a back end that is not [atomic](Kv::is_atomic), the key may stay.
     pub condition: Option<Condition>,
-    /// The call fails if this key exists and `key` does not. A back end that is not atomic checks that only beforehand.
-    pub veto: Option<String>,
+    /// The call fails if any of these exists and `key` does not. A back end that is not atomic checks that only beforehand.
+    pub vetoes: Vec<String>,
     /// Have been made, once or more, by the time that the answer is `Yes`.
     pub then: Vec<Write>,
 }
@@ -128,8 +130,8 @@ pub const MAX_WRITES: usize = 120;
 /// Why a write has failed its [guard](Kv::guard_writes).
 const REPLACED: &str = "it has been replaced or adopted since this node started";
 
-/// Why a creation has failed its [veto](Create::veto).
-const VETOED: &str = "a peer has taken this coordinator to have exited; send the request again";
+/// Why a creation has failed its [vetoes](Create::vetoes).
+const VETOED: &str = "this coordinator has been silent for too long; send the request again";
 
 #[async_trait]
 pub trait Kv: Send + Sync {

@@ -92,7 +92,12 @@ fn width(request: &TxnRequest) -> usize {
     request.compare.len().max(request.success.len()).max(request.failure.len()) + nested.max().unwrap_or(0)
 }
 
-/// Whether a full etcd refuses the transaction. It looks only for puts, and not within nested transactions.
+/// Whether some releases of etcd refuse the transaction when they are full.
+fn has_nested_put(request: &TxnRequest) -> bool {
+    request.operations().any(|op| matches!(op, Op::Txn(nested) if needs_space(nested) || has_nested_put(nested)))
+}
+
+/// Whether every full etcd refuses the transaction. Earlier releases do not look within nested transactions.
 fn needs_space(request: &TxnRequest) -> bool {
     request.operations().any(|op| matches!(op, Op::Put(_)))
 }
@@ -124,7 +129,9 @@ impl holdfast_retry::Batch<Call> for Batch {
         let bytes = self.bytes + call.bytes;
         let fits = operations + nested_operations <= MAX_WRITES && bytes <= MAX_JOINED_BYTES;
         // Deletions must get through when etcd is full, so they never share the fate of a put.
-        let kind = |call: &Call| (call.writes(), needs_space(&call.request));
+        let kind = |call: &Call| {
+            (call.writes(), needs_space(&call.request), needs_space(&call.request) || has_nested_put(&call.request))
+        };
         if self.calls.first().is_some_and(|first| !fits || kind(first) != kind(&call) || self.overlaps(&call)) {
             return Some(call);
         }

@@ -100,6 +100,11 @@ impl Etcd {
                     failure: vec![self.write_op(Write::Put(key, value))],
                 })
             }
+            Write::RaiseIfSet(key, mark) => Op::Txn(TxnRequest {
+                compare: vec![Compare::below(self.key(&key), mark_value(mark))],
+                success: vec![self.write_op(Write::Put(key, mark_value(mark)))],
+                failure: Vec::new(),
+            }),
             Write::DeleteMark(key, most) => Op::Txn(TxnRequest {
                 compare: vec![Compare::above(self.key(&key), mark_value(most))],
                 success: Vec::new(),
@@ -172,8 +177,8 @@ impl Kv for Etcd {
     }
 
     async fn create(&self, create: Create) -> Result<Created, LedgerError> {
-        let Create { key, value, fence, condition, veto, then } = create;
-        let obstacles = || std::iter::once(&key).chain(&fence).chain(&veto);
+        let Create { key, value, fence, condition, vetoes, then } = create;
+        let obstacles = || std::iter::once(&key).chain(&fence).chain(&vetoes);
         let writes = std::iter::once(Write::Put(key.clone(), value.clone())).chain(then);
         let mut request = TxnRequest {
             compare: obstacles().map(|key| Compare::absent(self.key(key))).collect(),
@@ -189,7 +194,7 @@ impl Kv for Etcd {
         let mut answers = reply.responses.into_iter().map(|response| self.pairs(response));
         let mut next = || answers.next().unwrap_or_default();
         let (found, is_fenced) = (next(), fence.is_some() && !next().is_empty());
-        let is_vetoed = veto.is_some() && !next().is_empty();
+        let is_vetoed = vetoes.iter().filter(|_| !next().is_empty()).count() > 0;
         Ok(match condition {
             _ if is_fenced => Created::No,
             _ if is_vetoed && found.is_empty() => return Err(LedgerError::Unavailable(super::VETOED.into())),
