@@ -99,6 +99,29 @@ def test_reads_and_writes_wait_out_an_outage(new_scene, service):
     assert scene.cluster.client().result(documents[1]["id"]).rows == [(3,)]
 
 
+def test_statements_of_the_session_wait_out_an_outage(new_scene):
+    """`USE` needs the catalog, and each needs the store or the ledger for its line in the audit log."""
+    scene = new_scene()
+    using, preparing = (trino.dbapi.connect(scene.second.url, user="ann", catalog="w", max_attempts=1) for _ in "12")
+    cursors = {"USE default": using.cursor(), f"PREPARE p FROM {READ}": preparing.cursor()}
+    with ThreadPoolExecutor() as pool:
+        with scene.without("ledger"), scene.without("store"):
+            stock = [pool.submit(lambda sql=sql: cursors[sql].execute(sql).fetchall()) for sql in cursors]
+            document = post(scene.first, "SET TIME ZONE 'UTC'")
+            assert "/repeat/" in document["nextUri"] and document["stats"]["state"] == "QUEUED"
+            wait_until(lambda: all(it.query_id for it in cursors.values()) or any(it.done() for it in stock), "links")
+        assert [it.result() for it in stock] == [[], []]
+    assert using.cursor().execute("SELECT count(*) FROM source").fetchall() == [[3]]
+    assert preparing.cursor().execute("EXECUTE p").fetchall() == [[3]]
+    assert outcome([scene.second, scene.first], document) == []
+
+
+def test_a_use_fails_once_it_has_waited_for_the_stall_time(new_scene):
+    scene = new_scene(stall_seconds=1)
+    with scene.without("catalog"):
+        assert outcome([scene.second], post(scene.first, "USE w.other")) in ("CATALOG_UNAVAILABLE", "STORE_UNAVAILABLE")
+
+
 def test_a_read_fails_once_it_has_waited_for_the_stall_time_and_never_starts(new_scene):
     """The ledger's clock stands still meanwhile."""
     scene = new_scene(stall_seconds=30)

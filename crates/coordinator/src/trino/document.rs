@@ -63,12 +63,20 @@ impl Document {
         self.followed_by(&page.to_string())
     }
 
-    pub fn followed_by_start(mut self, wait: Wait) -> Self {
+    pub fn followed_by_start(self, wait: Wait) -> Self {
+        self.waiting_at("start", wait)
+    }
+
+    pub fn followed_by_repeat(self, encoded: &str, wait: Wait) -> Self {
+        self.waiting_at(&format!("repeat/{encoded}"), wait)
+    }
+
+    fn waiting_at(mut self, path: &str, wait: Wait) -> Self {
         for parameter in wait.parameters() {
             self.query_string.push(if self.query_string.is_empty() { '?' } else { '&' });
             self.query_string.push_str(&parameter);
         }
-        self.progress(QueryState::Queued, &QueryStats::default(), 0, 0).followed_by("start")
+        self.progress(QueryState::Queued, &QueryStats::default(), 0, 0).followed_by(path)
     }
 
     /// Trino's last document has no rows, and some clients rely on it.

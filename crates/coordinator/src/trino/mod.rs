@@ -11,6 +11,7 @@ mod held_statement;
 mod kill_query;
 mod outcome;
 mod prepared;
+mod repeated;
 mod retry_queue;
 mod session;
 mod statement;
@@ -86,6 +87,10 @@ pub fn router<S>(service: Arc<QueryService>) -> Router<S> {
             "/v1/statement/{id}/outcome/{outcome}",
             get(outcome).head(heartbeat).delete(async |_: User| StatusCode::NO_CONTENT),
         )
+        .route(
+            "/v1/statement/{id}/repeat/{statement}",
+            get(repeat).head(heartbeat).delete(async |_: User| StatusCode::NO_CONTENT),
+        )
         .route("/v1/query/{id}", get(query_info).delete(cancel))
         .with_state(Arc::new(trino))
 }
@@ -98,7 +103,7 @@ async fn info() -> Json<Value> {
 /// A query does not need its client, so there is nothing to keep alive.
 async fn heartbeat(_: User) {}
 
-async fn start(State(trino): State<Arc<Trino>>, mut session: Session, body: Result<TextBody, ApiError>) -> Response {
+async fn start(State(trino): State<Arc<Trino>>, session: Session, body: Result<TextBody, ApiError>) -> Response {
     let id = keys::statement_id(wall_us(), trino.service.own_ids.number_for_id());
     let text = match body {
         Ok(TextBody(text)) => text,
@@ -112,7 +117,26 @@ async fn start(State(trino): State<Arc<Trino>>, mut session: Session, body: Resu
                 .into_response();
         }
     };
-    let started = statement::start(&trino, &session, &id, text).await;
+    answer(trino, session, id, text, None).await
+}
+
+async fn repeat(
+    State(trino): State<Arc<Trino>>,
+    mut session: Session,
+    Path((id, encoded)): Path<(QueryId, String)>,
+    Query(wait): Query<Wait>,
+) -> Result<Response, ApiError> {
+    // The id goes to the audit log, where it must not pass for that of a client's query.
+    let text = repeated::decode(&encoded, &mut session).filter(|_| keys::is_statement_id(id.as_str()));
+    Ok(answer(trino, session, id, text.ok_or_else(no_such_link)?, Some(wait)).await)
+}
+
+fn no_such_link() -> ApiError {
+    ApiError::new(ErrorCode::NotFound, "this is no nextUri that a coordinator gave")
+}
+
+async fn answer(trino: Arc<Trino>, mut session: Session, id: QueryId, text: String, wait: Option<Wait>) -> Response {
+    let started = statement::start(&trino, &session, &id, text, wait).await;
     // It is known once a statement has been accepted or held.
     session.timeline = trino.service.node.ledger.timeline().unwrap_or_default();
     let document = Document::new(&session, &id);
@@ -121,6 +145,7 @@ async fn start(State(trino): State<Arc<Trino>>, mut session: Session, body: Resu
             with_status(Document::new(&session, &status.id), &status).continued_at(0).into_response()
         }
         Ok(Started::Held(wait)) => document.followed_by_start(wait).into_response(),
+        Ok(Started::Repeated(encoded, wait)) => document.followed_by_repeat(&encoded, wait).into_response(),
         Ok(Started::TurnedAway(error)) => ApiError::from(error).into_response(),
         Ok(Started::Use { catalog, schema }) => {
             let outcome = Outcome::Used { catalog: catalog.clone(), schema: schema.clone() };
@@ -179,7 +204,7 @@ async fn outcome(session: Session, Path((id, encoded)): Path<(QueryId, String)>)
         Some(Outcome::Updated(kind)) => Ok(document.update(&kind).into_response()),
         Some(Outcome::Used { catalog, schema }) => Ok(used(catalog, schema, document)),
         Some(Outcome::Failed(error)) => Ok(document.failed(&error).into_response()),
-        None => Err(ApiError::new(ErrorCode::NotFound, "this is no nextUri that a coordinator gave")),
+        None => Err(no_such_link()),
     }
 }
 

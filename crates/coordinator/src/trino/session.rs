@@ -35,7 +35,7 @@ pub struct Session {
     pub knows_precisions: bool,
     /// That of the cluster which gave the client its link.
     pub timeline: Timeline,
-    headers: HeaderMap,
+    pub(super) headers: HeaderMap,
 }
 
 impl FromRequestParts<Arc<Trino>> for Session {

@@ -10,19 +10,22 @@ use holdfast_sql::statement::session::{
     Command, TIME_ZONE, check_in_transaction, interpret, may_concern_session, writes,
 };
 use holdfast_sql::{CATALOG, check_schema};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::kill_query::kill_query;
 use super::retry_queue::TurnedAway;
 use super::session::{Session, check_property, encode};
 use super::wait::Wait;
-use super::{ANSWER_WITHIN, Trino, longest_wait, transaction};
+use super::{ANSWER_WITHIN, Trino, longest_wait, repeated, transaction};
 use crate::access::VisibleTables;
 use crate::audit::Statement;
 use crate::held::{Held, Kept, clock};
 use crate::planning::crashed;
-use crate::service::{Status, Submission, will_pass};
+use crate::service::{Status, Submission, not_found, will_pass};
+
+/// The least time between two tries at a link. Each may leave a line in the audit log.
+const REPEAT_AFTER: Duration = Duration::from_secs(5);
 
 /// When a statement arrived.
 #[derive(Clone, Copy)]
@@ -35,6 +38,8 @@ pub enum Started {
     Query(Box<Status>),
     /// A write, or a read that is slow to be accepted. It waits until its client asks at its link.
     Held(Wait),
+    /// A statement of the session that is [tried again](repeated) when its client asks at its link.
+    Repeated(String, Wait),
     /// Refused at once for trouble that will pass, because too many statements are waiting for that already.
     TurnedAway(QueryError),
     Use {
@@ -47,15 +52,29 @@ pub enum Started {
     },
 }
 
-/// The client cannot repeat a submission under the same id, so that is done for it.
-pub async fn start(trino: &Arc<Trino>, session: &Session, id: &QueryId, text: String) -> Result<Started, QueryError> {
+/// The client cannot repeat a submission under the same id, so that is done for it. `wait` is that of a statement
+/// which has come back in a link.
+pub async fn start(
+    trino: &Arc<Trino>,
+    session: &Session,
+    id: &QueryId,
+    text: String,
+    wait: Option<Wait>,
+) -> Result<Started, QueryError> {
     let (trino, session, id) = (trino.clone(), session.clone(), id.clone());
     let sent = Sent { at: Instant::now(), wall_us: wall_us() };
     to_the_end(|hung_up| async move {
         // What an `EXECUTE` stands for came in a header.
-        let (executed, is_read) = (OnceLock::new(), OnceLock::new());
+        let (executed, is_read, is_of_session) = (OnceLock::new(), OnceLock::new(), OnceLock::new());
+        let waits_until = wait.unwrap_or_default().deadline(longest_wait(&trino));
         let attempt = || async {
             let command = command(&trino, &session, &id, text.clone()).await?;
+            let has_effect = matches!(command, Command::Query(_) | Command::KillQuery(_));
+            // Anybody can make up a link, and have another's browser follow it.
+            if has_effect && wait.is_some() {
+                return Err(not_found(id.as_str()));
+            }
+            is_of_session.get_or_init(|| !has_effect);
             if let Command::Query(sql) = &command {
                 if *sql != text {
                     executed.get_or_init(|| sql.clone());
@@ -79,13 +98,22 @@ pub async fn start(trino: &Arc<Trino>, session: &Session, id: &QueryId, text: St
         let (user, origin) = (session.sender.acts_as(), &session.sender.origin);
         let rights = &trino.service.node.access.rights_of(&session.sender);
         let statement = Statement { user, origin, rights, sent_at_us, id: id.as_str(), sql, catalog, schema };
-        match &outcome {
-            Ok(Started::Query(_) | Started::Held(_)) => {}
-            Ok(Started::Use { .. } | Started::Update { .. }) => {
-                trino.service.node.audit.changed_session(&trino.service.node.ledger, statement).await?
+        let (audit, ledger) = (&trino.service.node.audit, &trino.service.node.ledger);
+        if let Ok(Started::Use { .. } | Started::Update { .. }) = &outcome
+            && let Err(error) = audit.changed_session(ledger, statement).await
+        {
+            outcome = Err(error);
+        }
+        if let Ok(Started::TurnedAway(error)) | Err(error) = &outcome {
+            let may_wait = is_outage(error) && is_of_session.get() == Some(&true) && Instant::now() < waits_until;
+            if may_wait && let Some(encoded) = repeated::encode(&session, &text) {
+                sleep_until(sent.at + REPEAT_AFTER).await;
+                return Ok(Started::Repeated(encoded, Wait::default().until(waits_until)));
             }
-            Ok(Started::TurnedAway(error)) | Err(error) => {
-                trino.service.node.audit.refused(&trino.service.node.ledger, statement, error).await?
+            audit.refused(ledger, statement, error).await?;
+            if may_wait {
+                // Stock clients send a statement again after a 503.
+                return Ok(Started::TurnedAway(error.clone()));
             }
         }
         outcome
@@ -189,7 +217,10 @@ async fn try_to_start(
         Command::KillQuery(query) => kill_query(trino, user, &query).await.map(|()| ("CALL", Vec::new()))?,
         Command::Use { catalog, schema } => {
             let catalog = catalog.or_else(|| session.header("x-trino-catalog")).unwrap_or_else(|| CATALOG.to_owned());
-            check_schema(&catalog, &schema, &VisibleTables::new(&trino.service.queries, user)).await?;
+            let tables = VisibleTables::new(&trino.service.queries, user);
+            let silent =
+                |_| QueryError::new(ErrorCode::CatalogUnavailable, format!("the catalog {catalog} does not answer"));
+            timeout_at(sent.at + ANSWER_WITHIN, check_schema(&catalog, &schema, &tables)).await.map_err(silent)??;
             if !schema.is_ascii() || schema.contains(char::is_control) {
                 let message = "USE of a schema whose name cannot be a header is not supported; name it in each query";
                 return Err(QueryError::new(ErrorCode::NotSupported, message));
