@@ -1,15 +1,15 @@
-# A node's `--config` below an `--external-location` can be read through other nodes that were not started with it
-Kind: hole. State: open.
+# A node's `--config` below an `--external-location` could be read through other nodes that were not started with it
+Kind: hole. State: fixed.
 
 **Found by** the author of external tables, and tried with a folder for each node's file.
 
 **Showed.** A user with the right `external_location` declared a table of text over the folder of a `--config` file, and read it.
 
-**Cause.** A coordinator refused only the files of six named options. No node knows with which files the others were started.
+**Cause.** A coordinator refused only the files of six named options. No node knew with which files the others were started.
 
-**Fix.** In part. Each node now notes every file that any of its options or credential variables names, and its log. A coordinator refuses a folder that has one, and a worker refuses to read one.
-What is left takes a file that neither the query's coordinator nor its worker uses, on a disk that both see. To close it, nodes would have to publish their files' paths, also for the time when they are down.
+**Fix.** Each node notes every file that any of its options or credential variables names, and its log. A coordinator that opens a disk to SQL asks every node for those, once as it joins and
+again at each `CREATE TABLE` with a location. It keeps the ones below its locations in the ledger, for the time when their node is down (`coordinator/node_files.rs`). Other clusters ask nothing.
 
-**Workaround.** Keep the nodes' files out of the folders of `--external-location`.
+A file is an ordinary one until a node has started with it, and for about a second more.
 
-**Test.** `tests/known_issues/test_lake.py::test_no_node_reads_the_config_of_another`. For what is fixed: `tests/catalogs/test_external_tables.py::test_no_nodes_config_is_read`
+**Test.** `tests/catalogs/test_external_tables.py::test_no_nodes_config_is_read` and `test_a_config_is_not_read_from_a_table_that_is_older_nor_once_its_node_has_gone`

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import Cluster, QueryFailed, wait_until
+from harness import Client, Cluster, QueryFailed, wait_until
 from harness.cluster.security import Security
 from harness.known_issues import outcome
 from harness.services import emulators
@@ -207,10 +207,24 @@ def with_configs(place: Place, new_cluster, *nodes: str) -> tuple[Cluster, list[
 
 
 def test_no_nodes_config_is_read(place, new_cluster):
-    cluster, (of_coordinator, of_worker) = with_configs(place, new_cluster, "coordinator", "worker")
-    assert outcome(cluster.client(), create(of_coordinator.name, of_coordinator)) == "PERMISSION_DENIED"
-    cluster.client().query(create(of_worker.name, of_worker, "s varchar"))
-    assert outcome(cluster.client(), f"TABLE g.db.{of_worker.name}") == "PERMISSION_DENIED"
+    cluster, folders = with_configs(place, new_cluster, "coordinator", "coordinator", "worker")
+    client = Client([cluster.coordinators[0].url])
+    assert [outcome(client, create(it.name, it, "s varchar")) for it in folders] == ["PERMISSION_DENIED"] * 3
+
+
+def test_a_config_is_not_read_from_a_table_that_is_older_nor_once_its_node_has_gone(place, new_cluster):
+    cluster, _ = with_configs(place, new_cluster, "coordinator", "worker")
+    folder = place.folder({"holdfast.toml": "# private\n"})
+    cluster.client().query(create(folder.name, folder, "s varchar"))
+    cluster.add_worker(config=folder / "holdfast.toml")
+    wait_until(lambda: any(folder.name in it.read_text() for it in cluster.folder.glob("ledger/node-file/*")))
+    for node in cluster.nodes:
+        node.kill()
+
+    assert outcome(cluster.start(1, 1).client(), f"TABLE g.db.{folder.name}") == "PERMISSION_DENIED"
+
+    (folder / "holdfast.toml").rename(folder / "rows")
+    assert cluster.client().query(f"TABLE g.db.{folder.name}").rows == [("# private",)]
 
 
 def replace(place: Place, name: str) -> None:

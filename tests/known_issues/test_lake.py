@@ -2,9 +2,8 @@
 
 import pytest
 
-from harness import Client
 from harness.known_issues import outcome, scene
-from tests.catalogs.test_external_tables import create, place, replace, with_configs  # noqa: F401
+from tests.catalogs.test_external_tables import create, place, replace  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-external-drop-has-no-condition.md")
@@ -19,15 +18,6 @@ def test_a_drop_spares_a_table_that_takes_the_name_while_its_request_is_on_its_w
     place.gateway.on(folder.name, replace_first, float("inf"))
     place.rows(f"DROP TABLE g.db.{folder.name}")
     assert folder.name in [it["Name"] for it in place.glue.get_tables(DatabaseName="db")["TableList"]]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-another-nodes-config-is-read.md")
-def test_no_node_reads_the_config_of_another(place, new_cluster):  # noqa: F811
-    with scene():
-        cluster, [_, of_peer, _] = with_configs(place, new_cluster, "coordinator", "coordinator", "worker")
-        client = Client([cluster.coordinators[0].url])
-        outcome(client, create(of_peer.name, of_peer, "s varchar"))
-    assert outcome(client, f"TABLE g.db.{of_peer.name}") in ("PERMISSION_DENIED", "TABLE_NOT_FOUND")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-csv-notes-that-look-like-rows.md")

@@ -14,6 +14,7 @@ use holdfast_tables::error::Result;
 use holdfast_tables::own_files;
 use holdfast_tables::storage::parse_address;
 use itertools::Itertools;
+use parking_lot::Mutex;
 
 use crate::hive::DeclaredFiles;
 use crate::{Catalogs, Location, Matters, TableName};
@@ -33,21 +34,40 @@ pub(crate) struct ExternalLocations {
     open: Vec<Address>,
     /// The store, the ledger, the warehouses and the coordinator's own files.
     private: Vec<Address>,
+    /// The files of all nodes. `None` until the ledger has been read.
+    of_nodes: Mutex<Option<Vec<Address>>>,
+}
+
+impl ExternalLocations {
+    fn opens_a_disk(&self) -> bool {
+        self.open.iter().any(|place| path_of(place).is_some())
+    }
+
+    fn files_of_nodes(&self) -> Result<Vec<Address>> {
+        let unknown = || QueryError::new(ErrorCode::LedgerUnavailable, "the files of the nodes are not known yet");
+        self.of_nodes.lock().clone().or_else(|| (!self.opens_a_disk()).then(Vec::new)).ok_or_else(unknown)
+    }
+
+    /// Adds the other private places. It looks at the disk, since a file that has been removed closes no folder.
+    fn with_private(&self, of_nodes: Vec<Address>) -> Vec<Address> {
+        let present = of_nodes.into_iter().filter(|file| path_of(file).is_some_and(|path| path.exists()));
+        self.private.iter().cloned().chain(present).collect()
+    }
 }
 
 impl DeclaredFiles for ExternalLocations {
-    fn objection(&self, files: &[Address]) -> Option<&'static str> {
-        let [open, private, real] =
-            [&self.open[..], &self.private, files].map(|all| all.iter().map(Address::real).collect_vec());
+    fn objection(&self, files: &[Address]) -> Result<Option<&'static str>> {
+        let [open, private, real] = [&self.open[..], &self.with_private(self.files_of_nodes()?), files]
+            .map(|all| all.iter().map(Address::real).collect_vec());
         let is_in_any = |file: &Address, places: &[Address]| places.iter().any(|place| is_within(file, place));
         // Without a link it is where it was declared, perhaps in another cluster that has other locations.
         if files.iter().zip(&real).any(|(file, real)| file.path != real.path && !is_in_any(real, &open)) {
-            return Some(LEADS_OUTSIDE);
+            return Ok(Some(LEADS_OUTSIDE));
         }
         let mut folders = real.iter().filter_map(|file| Some(path_of(file)?.parent()?.to_owned())).unique();
         let is_private =
             real.iter().any(|file| is_in_any(file, &private)) || folders.any(|it| is_among_nodes_files(&it));
-        is_private.then_some(IS_PRIVATE)
+        Ok(is_private.then_some(IS_PRIVATE))
     }
 }
 
@@ -63,11 +83,33 @@ impl Catalogs {
         for (_, catalog) in self.iter() {
             private.extend(catalog.readers.store.iter().chain(catalog.metastore.closed_root()).cloned());
         }
-        self.external_locations = Arc::new(ExternalLocations { open: open.to_vec(), private });
+        self.external_locations =
+            Arc::new(ExternalLocations { open: open.to_vec(), private, of_nodes: Mutex::default() });
         for catalog in self.by_name.values_mut() {
             catalog.readers.check_declared_files_by(self.external_locations.clone());
         }
         self
+    }
+
+    /// If so, [`Self::close_to_sql`] must be told of the files of the nodes.
+    pub fn opens_a_disk_to_sql(&self) -> bool {
+        self.external_locations.opens_a_disk()
+    }
+
+    /// Those of these files that lie below an `--external-location`.
+    pub async fn within_reach_of_sql(&self, urls: Vec<String>) -> Result<Vec<String>> {
+        let locations = self.external_locations.clone();
+        let is_open = move |url: &String| {
+            Address::parse(url).is_ok_and(|file| locations.open.iter().any(|root| lies_in(&file, root)))
+        };
+        on_disk(move || Ok(urls.into_iter().unique().filter(is_open).collect())).await
+    }
+
+    /// Adds to the files of nodes, which no declared table may have.
+    pub fn close_to_sql(&self, urls: &[String]) {
+        let mut of_nodes = self.external_locations.of_nodes.lock();
+        let (known, files) = (of_nodes.take().into_iter().flatten(), urls.iter().flat_map(|url| Address::parse(url)));
+        *of_nodes = Some(known.chain(files).unique_by(ToString::to_string).collect());
     }
 
     /// Fails unless `table` may be declared at `folder`. `matters` says which tables are restricted for the user.
@@ -75,8 +117,9 @@ impl Catalogs {
         let denied =
             |why: &str| QueryError::new(ErrorCode::PermissionDenied, format!("SQL may not name {folder}: {why}"));
         let (name, own, locations) = (table.clone(), folder.clone(), self.external_locations.clone());
+        let of_nodes = locations.files_of_nodes()?;
         let inspect = move || {
-            let ExternalLocations { open, private } = &*locations;
+            let (open, private) = (&locations.open, locations.with_private(of_nodes));
             let is_open = |place: &Address| open.iter().any(|root| lies_in(place, root));
             // Nothing outside is looked at, since the answer would tell of it.
             if !is_open(&own) {

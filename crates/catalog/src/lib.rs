@@ -31,6 +31,7 @@ pub use holdfast_formats::{ImmutableFile, table_of_files};
 use holdfast_formats::{hive, iceberg};
 pub use holdfast_metastore::CatalogUrl;
 use holdfast_tables::off_thread;
+pub use holdfast_tables::own_files;
 pub use holdfast_tables::prune::Bounds;
 pub use holdfast_tables::throttle::with_submitter;
 pub use metastore::WarehouseSetup;

@@ -45,6 +45,7 @@ mod logs;
 mod membership;
 mod metrics;
 mod node;
+mod node_files;
 mod outdated_metadata;
 mod partials;
 mod planning;

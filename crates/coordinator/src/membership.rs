@@ -233,6 +233,12 @@ impl Membership {
         self.client.request(method, format!("{}{path}", peer.url)).header(ADDRESSEE, peer.id.to_string())
     }
 
+    /// Asks any node, a worker too, for the files with which it was started.
+    pub async fn files_of(&self, node: NodeId, url: &str) -> Option<Vec<String>> {
+        let asking = post(&self.client, format!("{url}{}", holdfast_catalog::own_files::PATH), node, &());
+        tokio::time::timeout(WAIT_FOR_BUSY_PEER, asking).await.ok()?
+    }
+
     /// Tells every active peer, and waits briefly for them to have heard.
     pub async fn tell_all(&self, call: &str, request: &impl Serialize) {
         let calls = self.active_peers().into_iter().map(|peer| self.call::<()>(peer.id, call, request));

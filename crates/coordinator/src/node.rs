@@ -118,6 +118,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     parts.spawn(tend_tables(Jobs::new(node.clone(), service.submissions.clone())));
     parts.spawn(ledger_watch::follow_archive(node.ledger.clone()));
     parts.spawn(positions::note_all(node.catalogs.clone()));
+    parts.spawn(crate::node_files::watch(node.clone()));
     parts.spawn(crate::access::survey(service.clone()));
     parts.spawn(node.audit.clone().run());
     parts.spawn(crate::directory::list_coordinators(node.clone()));

@@ -24,6 +24,7 @@ pub const ENDED: &str = "ended/";
 pub const ACK: &str = "ack/";
 pub const MANIFEST: &str = "manifest/";
 pub const JOB_SUBJECT: &str = "job-subject/";
+pub const NODE_FILE: &str = "node-file/";
 pub const HEARTBEAT: &str = "heartbeat/";
 pub const VETO: &str = "veto/";
 pub const ID: &str = "cluster/id";

@@ -35,6 +35,7 @@
 //! | `binding/<table>.<name>`, `bound-name/<name>` | That the access rules have met this table under this name, with its columns; and which had the name last. | until a week after the table is dropped |
 //! | `bound-folder/<folder>`, `cluster/bound-folders` | Which restricted table of a server was last seen in this folder; and a value that changes with any of those. | as long as its binding |
 //! | `job-subject/<table>` | The name of a table whose property asks for jobs. | until that is off, or the name is gone |
+//! | `node-file/<hash>` | The URL of a file with which a node was started, if it lies below an `--external-location`. | for ever |
 //! | `cluster/swept.<duty>` | When the collector last did that. | for ever |
 //!
 //! `format` declares the values, in an encoding that every later version can read and add to. `guards` has what
@@ -59,6 +60,7 @@ pub mod kv;
 mod locks;
 mod log;
 mod migration;
+mod node_files;
 mod outline;
 mod overflow;
 mod retire;

@@ -8,6 +8,9 @@ use holdfast_store::Address;
 
 use crate::error::Result;
 
+/// Where each node tells a coordinator its [`urls`], whatever their versions.
+pub const PATH: &str = "/internal/own-files";
+
 static FILES: OnceLock<Vec<Address>> = OnceLock::new();
 
 /// Only the first call counts.
@@ -18,6 +21,11 @@ pub fn set(files: Vec<Address>) {
 /// As they were given. Where a link leads may change, as it does when a key is renewed.
 pub fn all() -> &'static [Address] {
     FILES.get().map_or(&[], Vec::as_slice)
+}
+
+/// Each file as it was given, and where that leads now. It looks at the disk.
+pub fn urls() -> Vec<String> {
+    all().iter().flat_map(|file| [file.to_string(), file.real().to_string()]).collect()
 }
 
 /// It looks at the disk.

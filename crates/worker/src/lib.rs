@@ -32,13 +32,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use axum::http::StatusCode;
-use axum::routing::{any, get};
+use axum::routing::{any, get, post};
 use axum::{Json, Router};
 pub use data_dir::remove_abandoned_data;
 use futures::FutureExt;
-use holdfast_net::{ApiError, Directory, Listener, SetupError, User};
-use holdfast_protocol::{ErrorCode, NodeId, Role, WorkerInfo};
+use holdfast_net::{ApiError, Directory, Listener, Peer, SetupError, User};
+use holdfast_protocol::{ErrorCode, NodeId, Role, WorkerInfo, codec};
 use holdfast_shuffle::Throttle;
+use holdfast_tables::own_files;
 pub use settings::Settings;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -170,6 +171,7 @@ fn routes(id: NodeId, metrics: Arc<Metrics>, directory: Directory, is_under_rule
         .into_iter()
         .fold(Router::new(), |router, path| router.route(path, elsewhere.clone()))
         .route("/v1/linked", get(linked))
+        .route(own_files::PATH, post(async |_: Peer| codec::encode(&own_files::urls())))
         .route("/v1/health", get(async move || Json(serde_json::json!({ "id": id.to_string() }))))
         .route("/metrics", get(figures))
 }

@@ -7,6 +7,7 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::HeaderMap;
 use axum::routing::{MethodRouter, post};
 use bytes::Bytes;
+use holdfast_catalog::own_files;
 use holdfast_net::{ApiError, CREDENTIALS_PATH, MAX_BODY_BYTES, Peer, Secret};
 use holdfast_protocol::{ErrorCode, QueryId, codec};
 use holdfast_store::shared_key;
@@ -77,6 +78,7 @@ fn about_submissions() -> Router<Service> {
             &path(calls::WITHDRAW),
             call(async |service: Service, (user, query)| service.queries.withdraw(&user, &query)),
         )
+        .route(own_files::PATH, call(async |_: Service, ()| own_files::urls()))
         .route(
             &path(calls::DOUBT),
             call(async |service: Service, query: QueryId| service.submissions.note_doubt(&query)),

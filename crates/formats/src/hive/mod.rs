@@ -60,7 +60,7 @@ pub struct Partition {
 /// Decides which files on a disk a table may have that SQL has declared. Links and files may come after its declaration.
 pub trait DeclaredFiles: std::fmt::Debug + Send + Sync {
     /// Why a query may not read these, if so. It looks at the disk.
-    fn objection(&self, files: &[Address]) -> Option<&'static str>;
+    fn objection(&self, files: &[Address]) -> Result<Option<&'static str>>;
 }
 
 #[derive(Clone, Debug)]

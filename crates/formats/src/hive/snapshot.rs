@@ -283,7 +283,7 @@ impl HiveSnapshot {
         let is_declared = self.table.description.parameters.contains_key(TOKEN_PARAMETER);
         let Some(rule) = self.hive.declared_files.clone().filter(|_| is_declared) else { return Ok(()) };
         let files: Vec<_> = files.iter().map(PinnedFile::address).try_collect()?;
-        match off_thread(move || Ok(rule.objection(&files))).await? {
+        match off_thread(move || rule.objection(&files)).await? {
             Some(why) => Err(QueryError::new(ErrorCode::PermissionDenied, format!("{name} may not be read: {why}"))),
             None => Ok(()),
         }

@@ -17,6 +17,7 @@ impl VisibleTables<'_> {
         if self.on_table(Right::ExternalLocation, table).is_none() {
             return Err(self.denied(format_args!("name an external_location for {table}")));
         }
+        crate::node_files::learn(self.node, &mut Default::default()).await?;
         let is_restricted =
             |alias: &Alias| self.rights.may_lose(Right::Read, table, &Alias { is_target: true, ..alias.clone() });
         self.node.catalogs.check_place(table, &place, &is_restricted).await
