@@ -21,7 +21,9 @@ def test_a_drop_spares_a_table_that_takes_the_name_while_its_request_is_on_its_w
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tables-csv-notes-that-look-like-rows.md")
-@pytest.mark.parametrize("text", ["town\nBonn\nKiel\nEnd of list\n", "Bonn,west\nKiel,north\n"], ids=["footer", "no header"])
+@pytest.mark.parametrize(
+    "text", ["town\nBonn\nKiel\nEnd of list\n", "Bonn,west\nKiel,north\n"], ids=["footer", "no header"]
+)
 def test_a_csv_file_gives_its_rows_or_is_refused(new_cluster, tmp_path, text):
     with scene():
         (tmp_path / "tables/t").mkdir(parents=True)
