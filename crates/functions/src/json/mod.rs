@@ -9,7 +9,7 @@ mod extract;
 mod functions;
 mod number;
 mod path;
-mod reader;
+pub mod reader;
 mod scalars;
 pub mod search;
 mod several_paths;

@@ -54,7 +54,7 @@ pub struct Quoted<'a> {
 }
 
 impl<'a> Quoted<'a> {
-    pub fn decode(self) -> Text<'a> {
+    pub(super) fn decode(self) -> Text<'a> {
         if self.escapes == 0 {
             return self.raw.into();
         }
@@ -89,6 +89,15 @@ impl<'a> Quoted<'a> {
         Text { shown: decoded.into(), lone_surrogates: lone_surrogates.into() }
     }
 
+    /// Its content, unless that has half of a surrogate pair.
+    #[inline(always)]
+    pub fn unicode(self) -> Option<Cow<'a, str>> {
+        if self.escapes == 0 {
+            return Some(self.raw.into());
+        }
+        Some(self.decode()).filter(|text| text.lone_surrogates.is_empty()).map(|text| text.shown)
+    }
+
     #[inline(always)]
     pub fn is(self, text: &str) -> bool {
         if self.escapes > 0 { text.equivalent(&self.decode()) } else { self.raw == text }
@@ -119,6 +128,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Fails unless only white space is left.
+    #[inline]
     pub fn finish(mut self) -> Read<()> {
         self.skip_space().map_or(Ok(()), |_| Err(Malformed))
     }
@@ -183,6 +193,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Moves past the value that `token`, the last one read, began, and gives its text.
+    #[inline(always)]
     pub fn raw(&mut self, token: Token<'a>) -> Read<&'a str> {
         let start = self.token_at;
         self.skip(token)?;
@@ -251,6 +262,7 @@ impl<'a> Reader<'a> {
         }
     }
 
+    #[inline(always)]
     fn word(&mut self, word: &str, token: Token<'a>) -> Read<Token<'a>> {
         let rest = self.text[self.at..].strip_prefix(word).ok_or(Malformed)?;
         self.at += word.len();

@@ -1,13 +1,13 @@
-//! JSON objects as rows. `serde_json` takes one level apart at a time, and values stay text until their column is known.
+//! JSON objects as rows. One level is taken apart at a time, and values stay text until their column is known.
 //! So no number passes through a double, and what is not read is only stepped over.
 
 use std::borrow::Cow;
-use std::fmt;
 
 use arrow::datatypes::DataType;
+use holdfast_functions::json::reader::{Malformed, Read, Reader};
 use holdfast_tables::text::{HiveLines, OpenXOptions};
 use serde::Deserialize;
-use serde::de::{Deserializer as _, IgnoredAny, MapAccess, Visitor};
+use serde::de::IgnoredAny;
 use serde_json::Deserializer;
 use serde_json::value::RawValue;
 
@@ -47,50 +47,43 @@ fn malformed(error: &serde_json::Error) -> String {
     format!("it is not valid JSON: {}", message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause))
 }
 
-/// `select` gives a key, or `None` if its value is only to be stepped over. That is quicker than finding its text.
-struct Entries<S, R> {
-    select: S,
-    read: R,
-}
-
-impl<'a, K, S: FnMut(Cow<'a, str>) -> Option<K>, R: FnMut(K, &'a str)> Visitor<'a> for Entries<S, R> {
-    type Value = ();
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("an object")
-    }
-
-    #[inline]
-    fn visit_map<A: MapAccess<'a>>(mut self, mut map: A) -> Result<(), A::Error> {
-        while let Some(Text(key)) = map.next_key()? {
-            match (self.select)(key) {
-                Some(key) => (self.read)(key, map.next_value::<&RawValue>()?.get()),
-                None => _ = map.next_value::<IgnoredAny>()?,
-            }
-        }
-        Ok(())
-    }
+/// The reader only says that a text is malformed. This says how.
+#[cold]
+fn explain(json: &str) -> String {
+    let error = serde_json::from_str::<IgnoredAny>(json).err();
+    error.map_or_else(|| "it is not valid JSON: a key has half of a surrogate pair".into(), |error| malformed(&error))
 }
 
 /// Gives each key and value of the object with which `json` begins to `read`. Nothing may follow it, if `is_all`.
-pub fn for_each_entry<'a>(json: &'a str, is_all: bool, read: impl FnMut(Cow<'a, str>, &'a str)) -> Result<(), String> {
-    visit_object(json, is_all, Entries { select: Some, read })
-}
-
 #[inline]
-fn visit_object<'a>(json: &'a str, is_all: bool, visitor: impl Visitor<'a, Value = ()>) -> Result<(), String> {
+pub fn for_each_entry<'a>(
+    json: &'a str,
+    is_all: bool,
+    mut read: impl FnMut(Cow<'a, str>, &'a str),
+) -> Result<(), String> {
     if !json.trim_ascii_start().starts_with('{') {
         return Err("it is not a JSON object".into());
     }
-    let mut parser = Deserializer::from_str(json);
-    let outcome = parser.deserialize_map(visitor);
-    outcome.and_then(|()| if is_all { parser.end() } else { Ok(()) }).map_err(|error| malformed(&error))
+    let mut read_all = || -> Read<()> {
+        let (mut reader, _) = Reader::open(json)?;
+        while let Some((key, value)) = reader.member()? {
+            read(key.unicode().ok_or(Malformed)?, reader.raw(value)?);
+        }
+        if is_all { reader.finish() } else { Ok(()) }
+    };
+    read_all().map_err(|Malformed| explain(json))
 }
 
 /// Those of the array with which `json` begins.
 pub fn items(json: &str) -> Result<Vec<&str>, String> {
-    let items = Vec::<&RawValue>::deserialize(&mut Deserializer::from_str(json)).map_err(|error| malformed(&error))?;
-    Ok(items.into_iter().map(RawValue::get).collect())
+    let read_all = || {
+        let ((mut reader, _), mut items) = (Reader::open(json)?, Vec::new());
+        while let Some(item) = reader.element()? {
+            items.push(reader.raw(item)?);
+        }
+        Ok(items)
+    };
+    read_all().map_err(|Malformed| explain(json))
 }
 
 /// Gives the text of each row of a folder's file to `read`: each line that is not blank, or each value of a document.
@@ -159,33 +152,47 @@ fn by_key<'a>(record: &Record, json: &'a str, rules: Rules<'_>, found: &mut Foun
     let (mut next, mut fault) = (0, None);
     found.resize(record.keys.len(), None);
     let (is_exact, has_distinct_keys) = (matches!(rules, Rules::Exact), record.keys.len() == record.positions.len());
-    let select = |key: Cow<'a, str>| {
+    for_each_entry(json, is_exact, |key, value| {
         // Most files have their keys in one order.
-        let is_next = has_distinct_keys && record.keys.get(next).is_some_and(|expected| *expected == key);
+        let is_next = has_distinct_keys && record.keys.get(next).is_some_and(|expected| is_same(expected, &key));
         let known = is_next.then_some(next).or_else(|| record.positions.get(&*key).copied());
-        let Some(position) = known.or_else(|| alike(record, &key, rules)) else { return Some(Err(key)) };
-        next = position + 1;
-        record.is_read[position].then_some(Ok(position))
-    };
-    let read = |key: Result<usize, Cow<'a, str>>, value| match (key, rules) {
-        (Ok(position), _) => {
-            if found[position].replace(value).is_some() && is_exact {
-                fault = Some("an object has one key twice");
+        match (known.or_else(|| alike(record, &key, rules)), rules) {
+            (Some(position), _) => {
+                next = position + 1;
+                if record.is_read[position] && found[position].replace(value).is_some() && is_exact {
+                    fault = Some("an object has one key twice");
+                }
             }
+            (None, Rules::Exact) if record.is_whole && value != "null" => {
+                fault = Some(
+                    "it has a key that the sample of the table's first rows lacks; select fewer columns or fields, move its row up, or declare the table's columns",
+                );
+            }
+            (None, Rules::OpenX(_, options)) if options.has_dots_in_keys => {
+                let plain = if options.any_case { key.to_lowercase() } else { key.into_owned() }.replace('.', "_");
+                record.positions.get(&plain).into_iter().for_each(|position| _ = found[*position].get_or_insert(value));
+            }
+            (None, _) => {}
         }
-        (Err(_), Rules::Exact) if record.is_whole && value != "null" => {
-            fault = Some(
-                "it has a key that the sample of the table's first rows lacks; select fewer columns or fields, move its row up, or declare the table's columns",
-            );
-        }
-        (Err(key), Rules::OpenX(_, options)) if options.has_dots_in_keys => {
-            let plain = if options.any_case { key.to_lowercase() } else { key.into_owned() }.replace('.', "_");
-            record.positions.get(&plain).into_iter().for_each(|position| _ = found[*position].get_or_insert(value));
-        }
-        (Err(_), _) => {}
-    };
-    visit_object(json, is_exact, Entries { select, read })?;
+    })?;
     fault.map_or(Ok(()), |fault| Err(fault.into()))
+}
+
+/// For a short text, a call of `memcmp` costs more than the comparison.
+#[inline(always)]
+fn is_same(a: &str, b: &str) -> bool {
+    #[inline(always)]
+    fn ends<const N: usize>(text: &[u8]) -> Option<([u8; N], [u8; N])> {
+        Some((*text.first_chunk()?, *text.last_chunk()?))
+    }
+    let (a, b) = (a.as_bytes(), b.as_bytes());
+    a.len() == b.len()
+        && match a.len() {
+            2..4 => ends::<2>(a) == ends(b),
+            4..8 => ends::<4>(a) == ends(b),
+            8..=16 => ends::<8>(a) == ends(b),
+            _ => a == b,
+        }
 }
 
 /// The position of a key that is not spelled like its field.

@@ -43,9 +43,16 @@ impl Block<'_> {
 pub fn decode(syntax: &Syntax, block: &Block<'_>, record: &mut Record) -> Result<usize, Fault> {
     let lines = match syntax {
         Syntax::Csv(dialect) => return csv::decode(utf8(block.text)?, block.ends_file, dialect, record),
-        Syntax::JsonLines | Syntax::JsonDocument => {
+        Syntax::JsonLines => {
+            let text = utf8(block.text)?;
+            return block.read_lines(|line| match text[line].trim_ascii() {
+                "" => Ok(0),
+                object => json::push_record(record, object, Rules::Exact).map(|()| 1),
+            });
+        }
+        Syntax::JsonDocument => {
             let mut rows = 0;
-            json::for_each_object(utf8(block.text)?, *syntax == Syntax::JsonDocument, |object| {
+            json::for_each_object(utf8(block.text)?, true, |object| {
                 rows += 1;
                 json::push_record(record, object, Rules::Exact)
             })?;

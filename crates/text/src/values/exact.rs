@@ -5,7 +5,7 @@
 
 use arrow::datatypes::DataType;
 
-use super::{Cursor, Numeral, SECONDS_IN_DAY, a_value_of, days_since_1970};
+use super::{Cursor, Numeral, SECONDS_IN_DAY, a_value_of, days_since_1970, number_of};
 use crate::column::{Column, Value};
 
 /// Any decimal number with so many digits is told from all others by its nearest double.
@@ -81,8 +81,15 @@ pub fn json_double(text: &str) -> Option<f64> {
 /// `None` unless printing the double gives the same digits again.
 #[inline]
 fn nearest_double(text: &str, numeral: &Numeral<'_>) -> Option<f64> {
+    if numeral.count() <= SAFE_DIGITS && numeral.exponent.is_none() {
+        // A double holds both the digits and the power of ten exactly, so their quotient is rounded only once.
+        let fraction = numeral.fraction.unwrap_or_default();
+        let power = 10_i64.pow(fraction.len() as u32);
+        let magnitude = (number_of(numeral.whole) * power + number_of(fraction)) as f64 / power as f64;
+        return Some(if numeral.sign == Some(b'-') { -magnitude } else { magnitude });
+    }
     let number: f64 = text.parse().ok()?;
-    if numeral.count() <= SAFE_DIGITS && (number.is_normal() || numeral.exponent.is_none()) {
+    if numeral.count() <= SAFE_DIGITS && number.is_normal() {
         return Some(number);
     }
     if numeral.fraction.is_none() && numeral.exponent.is_none() {
