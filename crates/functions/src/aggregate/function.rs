@@ -84,6 +84,14 @@ impl Aggregate {
         self.is_list && !is_distinct && !is_ordered && !arguments[0].data_type().is_nested()
     }
 
+    /// The types of the columns in which rows travel beside its states: those of its arguments and sort keys, if all are flat.
+    fn passed(&self, arguments: &[FieldRef], is_distinct: bool, keys: Vec<DataType>) -> Vec<DataType> {
+        let is_gathered = self.is_gathered(arguments, is_distinct, !keys.is_empty());
+        let arguments = arguments.iter().map(|field| field.data_type().clone());
+        let all = Vec::from_iter(arguments.chain(keys.into_iter().filter(|_| self.heeds_order)));
+        if is_gathered || all.iter().any(|ty| ty.is_nested() || ty.is_null()) { Vec::new() } else { all }
+    }
+
     pub fn repeatable(self, repeatable: Repeatable) -> Self {
         Self { repeatable, ..self }
     }
@@ -95,18 +103,20 @@ impl Aggregate {
     /// For a call without `DISTINCT` or `ORDER BY`.
     pub fn moving(&self, arguments: Vec<DataType>, result: DataType) -> Box<dyn MovingFrames> {
         let (method, keeps_rows) = (Arc::clone(&self.method), self.keeps_rows);
-        let (order, is_distinct, is_sorted, is_gathered) = (Vec::new(), false, false, false);
-        let setup = Setup { method, arguments, result, order, is_distinct, is_sorted, keeps_rows, is_gathered };
+        let (order, passed, is_distinct, is_sorted, is_gathered) = (Vec::new(), Vec::new(), false, false, false);
+        let setup = Setup { method, arguments, result, order, passed, is_distinct, is_sorted, keeps_rows, is_gathered };
         self.method.moving(&Arc::new(setup))
     }
 
     fn setup(&self, args: &AccumulatorArgs) -> Result<Arc<Setup>> {
         let order = args.order_bys.iter().filter(|_| self.heeds_order).map(|key| key.options).collect();
+        let keys = args.order_bys.iter().map(|key| key.expr.data_type(args.schema)).collect::<Result<_>>()?;
         Ok(Arc::new(Setup {
             method: Arc::clone(&self.method),
             arguments: args.expr_fields.iter().map(|field| field.data_type().clone()).collect(),
             result: args.return_type().clone(),
             order,
+            passed: self.passed(args.expr_fields, args.is_distinct, keys),
             is_distinct: args.is_distinct,
             is_sorted: self.sorts_rows && !args.order_bys.is_empty(),
             keeps_rows: self.keeps_rows,
@@ -123,6 +133,8 @@ pub struct Setup {
     pub result: DataType,
     /// The keys of the call's `ORDER BY` come after its arguments.
     pub order: Vec<SortOptions>,
+    /// See [`Aggregate::passed`].
+    pub passed: Vec<DataType>,
     pub is_distinct: bool,
     /// Whether the rows are sorted before the state sees them.
     is_sorted: bool,
@@ -188,7 +200,10 @@ impl AggregateUDFImpl for Aggregate {
     fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
         let is_gathered = self.is_gathered(args.input_fields, args.is_distinct, !args.ordering_fields.is_empty());
         let data_type = if is_gathered { args.return_type().clone() } else { DataType::LargeBinary };
-        Ok(vec![Arc::new(Field::new(format_state_name(args.name, "state"), data_type, true))])
+        let keys = args.ordering_fields.iter().map(|key| key.data_type().clone()).collect();
+        let types = std::iter::once(data_type).chain(self.passed(args.input_fields, args.is_distinct, keys));
+        let field = |(n, data_type)| Field::new(format_state_name(args.name, &format!("state {n}")), data_type, true);
+        Ok(types.enumerate().map(field).map(Arc::new).collect())
     }
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {

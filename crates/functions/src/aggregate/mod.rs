@@ -28,6 +28,7 @@ mod values;
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
+use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
@@ -73,6 +74,14 @@ pub fn function(name: &str) -> Arc<AggregateUDF> {
 /// Whether a partial state takes about the same room however many rows it stands for.
 pub(crate) fn has_small_state(function: &AggregateUDF, is_distinct: bool) -> bool {
     !is_distinct && function.inner().downcast_ref().is_none_or(Aggregate::has_small_state)
+}
+
+/// Leaves out the columns in which rows travel, for states that are to be merged again by the same task.
+pub(crate) fn bare_states(function: &AggregateUDF, mut states: Vec<ArrayRef>) -> Vec<ArrayRef> {
+    if function.inner().is::<Aggregate>() {
+        states.truncate(1);
+    }
+    states
 }
 
 /// Whether its state is small, and with `DISTINCT` it takes arguments of these types for equal only if their bits are.

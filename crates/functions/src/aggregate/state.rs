@@ -103,7 +103,7 @@ struct States<S> {
 }
 
 /// Beyond this, the states no longer fit the core's own cache.
-const CACHED_BYTES: usize = 256 << 10;
+pub const CACHED_BYTES: usize = 256 << 10;
 
 impl<S: State> States<S> {
     /// Prefetches the state of a later row, unless all states are in the cache. Returns whether they are not.

@@ -12,7 +12,7 @@ use super::frame::Pieces;
 use super::pages::{Pages, Recent, by_page};
 use super::partitions::{ARGUMENTS, WANTED};
 use super::segment_tree::{Function, SegmentTree, accumulator};
-use crate::aggregate::{has_small_state, moving_frames};
+use crate::aggregate::{bare_states, has_small_state, moving_frames};
 use crate::kernel::{check_size, total_bytes};
 
 /// How many frames are merged together, if their states are small, and if each may hold all the rows of its frame.
@@ -79,7 +79,8 @@ impl Forest {
         }
         let states = by_page(parts, |page, ranges| {
             let count = ranges.len();
-            self.tree(page, pages)?.merge(ranges.into_iter().enumerate(), count)?.state(EmitTo::All)
+            let states = self.tree(page, pages)?.merge(ranges.into_iter().enumerate(), count)?.state(EmitTo::All)?;
+            Ok(bare_states(self.function.fun(), states))
         })?;
         let mut merged = accumulator(&self.function)?;
         merged.merge_batch(&states, &groups, frames.len())?;

@@ -13,6 +13,8 @@ use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use itertools::Itertools;
 
+use crate::aggregate::bare_states;
+
 pub type Function = Arc<AggregateFunctionExpr>;
 
 pub struct SegmentTree {
@@ -39,7 +41,7 @@ impl SegmentTree {
     }
 
     pub fn of_states(function: &Function, states: Vec<ArrayRef>) -> Self {
-        Self { function: Arc::clone(function), levels: vec![states], is_capped: false }
+        Self { function: Arc::clone(function), levels: vec![bare_states(function.fun(), states)], is_capped: false }
     }
 
     pub fn bytes(&self) -> usize {
