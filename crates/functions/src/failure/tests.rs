@@ -143,6 +143,11 @@ fn product(columns: &[&(Type, ArrayRef)]) -> RecordBatch {
     RecordBatch::try_from_iter(columns.iter().enumerate().map(column)).unwrap()
 }
 
+fn physical(expr: &Expr, batch: &RecordBatch) -> Arc<dyn PhysicalExpr> {
+    let (schema, planning) = (DFSchema::try_from(batch.schema()).unwrap(), PhysicalPlanningContext::default());
+    create_physical_expr(expr, &schema, session().execution_props(), &planning).unwrap()
+}
+
 #[derive(Default)]
 struct Sweep {
     seen: HashSet<(Expr, String)>,
@@ -172,8 +177,7 @@ impl Sweep {
             return;
         }
         let batch = product(columns);
-        let (schema, planning) = (DFSchema::try_from(batch.schema()).unwrap(), PhysicalPlanningContext::default());
-        let physical = create_physical_expr(&expr, &schema, session().execution_props(), &planning).unwrap();
+        let physical = physical(&expr, &batch);
         assert_eq!(physical_fallibility(physical.as_ref()), Fallibility::Never, "{physical}");
         if let Err(error) = physical.evaluate(&batch) {
             self.faults.push(format!("{} of ({types}) -> {}: {error}", value.expr, value.ty));
@@ -254,4 +258,37 @@ fn an_expression_is_as_fallible_as_its_worst_part() {
     ] {
         assert_eq!(fallibility(&value.expr), expected, "{}", value.expr);
     }
+}
+
+#[test]
+fn try_gives_null_for_just_the_rows_that_fail_by_themselves() {
+    let names = "$add $multiply $divide $modulus $subscript abs chr round from_hex json_parse url_decode date_parse from_iso8601_date";
+    let (columns, context, mut reached) = (columns(), &context().tried(), HashSet::new());
+    let pairs = columns.iter().cartesian_product(&columns).filter(|(a, b)| a.0 == b.0 || a.0.is_nested());
+    for columns in pairs.map(|(a, b)| vec![a, b]).chain(columns.iter().map(|only| vec![only])) {
+        let args = (0..).zip(&columns).map(|(n, (ty, _))| Typed::new(col(format!("c{n}")), ty.clone())).collect_vec();
+        for name in names.split(' ') {
+            let Ok(inner) = call(name, args.clone(), context) else { continue };
+            let outer = [
+                call("abs", vec![inner.clone()], context),
+                ops::coalesce(vec![inner.clone(), args[0].clone()], context),
+            ];
+            for value in outer.into_iter().flatten().chain([inner]) {
+                let batch = product(&columns);
+                let plain = physical(&value.expr, &batch);
+                let tried = physical(&try_(value, context).unwrap().expr, &batch).evaluate(&batch).unwrap();
+                let tried = tried.into_array(batch.num_rows()).unwrap();
+                for row in 0..batch.num_rows() {
+                    match plain.evaluate(&batch.slice(row, 1)) {
+                        Ok(alone) => assert_eq!(&tried.slice(row, 1), &alone.into_array(1).unwrap(), "{plain}"),
+                        Err(_) => {
+                            assert!(tried.is_null(row), "{plain}");
+                            reached.insert(name);
+                        }
+                    }
+                }
+            }
+        }
+    }
+    assert_eq!(reached, names.split(' ').collect());
 }

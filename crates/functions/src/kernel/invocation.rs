@@ -7,14 +7,16 @@ use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::kernels::merge::merge;
 use arrow::compute::{filter, take};
-use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::logical_expr::ColumnarValue;
+use holdfast_protocol::QueryError;
 use itertools::Itertools;
 
 use super::output::collect_present;
 use super::{Binding, Column, Input, Output, Run};
+use crate::classify::causes;
 use crate::escaped_text::{by_characters, has_escaped, may_be_escaped};
-use crate::lambda::Callable;
+use crate::lambda::{Callable, is_caught};
 use crate::{Context, Type, Zone};
 
 pub struct Invocation<'a> {
@@ -35,7 +37,7 @@ macro_rules! map_over {
             $(let $value = self.column::<$input>($position)?;)+
             let mut missing = None;
             $(missing = NullBuffer::union(missing.as_ref(), $value.missing(self.rows).as_ref());)+
-            collect_present(self.returns(), self.rows, missing, #[inline(always)] |row| {
+            collect_present(self.returns(), self.rows, missing, &|failure| self.catch(failure), #[inline(always)] |row| {
                 if !($($input::IS_FIXED_SIZE)&&+) {
                     holdfast_interrupt::check();
                 }
@@ -155,6 +157,13 @@ impl<'a> Invocation<'a> {
         Context { zone, clock: crate::Clock::at(now_us), is_tried, ..Context::default() }
     }
 
+    /// Gives a row's failure back, unless the row is to be NULL for it. A kernel need not ask: `try` then finds the row itself.
+    #[cold]
+    pub fn catch(&self, failure: DataFusionError) -> Result<()> {
+        let code = || causes(&failure).find_map(|cause| Some(cause.downcast_ref::<QueryError>()?.code));
+        if self.binding.is_null_on_failure && code().is_some_and(is_caught) { Ok(()) } else { Err(failure) }
+    }
+
     pub fn is_constant(&self, position: usize) -> bool {
         self.args[position].1
     }
@@ -217,7 +226,7 @@ impl<'a> Invocation<'a> {
         let mut builder = R::builder(self.returns(), self.rows);
         for row in 0..self.rows {
             holdfast_interrupt::check();
-            R::push(&mut builder, value(row)?)?;
+            R::push(&mut builder, value(row).or_else(|failure| self.catch(failure).map(|()| None))?)?;
         }
         R::finish(builder, self.returns())
     }
@@ -228,7 +237,7 @@ impl<'a> Invocation<'a> {
         for row in 0..self.rows {
             holdfast_interrupt::check();
             text.clear();
-            let is_valid = write(&mut text, row)?;
+            let is_valid = write(&mut text, row).or_else(|failure| self.catch(failure).map(|()| false))?;
             <&str>::push(&mut builder, is_valid.then_some(&text))?;
         }
         <&str>::finish(builder, self.returns())

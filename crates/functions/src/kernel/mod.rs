@@ -34,6 +34,7 @@ use serde::{Deserialize, Serialize};
 pub use size::{bytes_of_rows, total_bytes};
 
 use crate::error::error;
+use crate::failure::is_infallible;
 use crate::failure::rules::Rule;
 use crate::lambda::Closure;
 use crate::{Context, Type, Typed, Zone, cast, classify, datetime};
@@ -70,6 +71,8 @@ pub struct Binding {
     pub is_tried: bool,
     /// It does so because its statement is [strict](Context::is_strict), and an error says that.
     is_strict: bool,
+    /// It may give NULL for a row that fails: see [`with_null_on_failure`].
+    is_null_on_failure: bool,
     /// Of a random call: see [`drawn_at`].
     place: u32,
     /// The body of each argument that is a lambda. What they capture follows the arguments that `args` describes.
@@ -88,6 +91,7 @@ impl Binding {
             now_us: if has_time { clock.now_us() } else { clock.year_us() },
             is_tried,
             is_strict: *is_strict,
+            is_null_on_failure: false,
             place: 0,
             closures: Vec::new(),
         }
@@ -196,6 +200,21 @@ pub fn drawn_at(mut value: Typed, place: u32) -> Typed {
         call.func = bound.kernel.bind(Binding { place, ..bound.binding.clone() });
     }
     value
+}
+
+/// Lets the calls in the body of a `try` give NULL for the rows that fail, which saves `try` the search for those rows.
+///
+/// That is done where the NULL is sure to become the body's value, and nothing else that may fail is computed for the row.
+pub fn with_null_on_failure(mut body: Expr) -> Expr {
+    let mut part = &mut body;
+    while let Expr::ScalarFunction(call) = part
+        && let Some(bound) = BoundKernel::of(&call.func).filter(|bound| bound.is_strict() && !bound.is_volatile())
+    {
+        call.func = bound.kernel.bind(Binding { is_null_on_failure: true, ..bound.binding.clone() });
+        let Ok(only) = call.args.iter_mut().filter(|arg| !is_infallible(arg)).exactly_one() else { break };
+        part = only;
+    }
+    body
 }
 
 pub struct BoundKernel {

@@ -10,7 +10,7 @@ use arrow::array::{
 };
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::Field;
-use datafusion::common::{Result, internal_err};
+use datafusion::common::{DataFusionError, Result, internal_err};
 
 use super::{Column, Input};
 use crate::Type;
@@ -19,6 +19,8 @@ use crate::error::invalid_value;
 /// What one kernel may make of one batch. A failed allocation would end the worker, and every query on it.
 const MAX_BATCH_BYTES: usize = 1 << 30;
 
+type FailedRow = (usize, DataFusionError);
+
 pub trait Output: Sized {
     type Builder;
 
@@ -26,17 +28,20 @@ pub trait Output: Sized {
 
     fn push(builder: &mut Self::Builder, value: Option<Self>) -> Result<()>;
 
-    /// Pushes a value for each of the rows.
+    /// Pushes a value for each of the rows, up to the first that fails.
     #[inline(always)]
     fn extend(
         builder: &mut Self::Builder,
         rows: Range<usize>,
         mut value: impl FnMut(usize) -> Result<Self>,
-    ) -> Result<()> {
+    ) -> Result<Option<FailedRow>> {
         for row in rows {
-            Self::push(builder, Some(value(row)?))?;
+            match value(row) {
+                Ok(value) => Self::push(builder, Some(value))?,
+                Err(failure) => return Ok(Some((row, failure))),
+            }
         }
-        Ok(())
+        Ok(None)
     }
 
     fn finish(builder: Self::Builder, ty: &Type) -> Result<ArrayRef>;
@@ -89,14 +94,22 @@ macro_rules! primitive_output {
                 (values, nulls): &mut Self::Builder,
                 rows: Range<usize>,
                 mut value: impl FnMut(usize) -> Result<Self>,
-            ) -> Result<()> {
-                let start = values.len();
+            ) -> Result<Option<FailedRow>> {
+                let (start, mut failed) = (values.len(), None);
                 values.resize(start + rows.len(), Self::default());
-                nulls.append_n_non_nulls(rows.len());
-                for (slot, row) in values[start..].iter_mut().zip(rows) {
-                    *slot = value(row)?;
+                for (slot, row) in values[start..].iter_mut().zip(rows.clone()) {
+                    match value(row) {
+                        Ok(value) => *slot = value,
+                        Err(failure) => {
+                            failed = Some((row, failure));
+                            break;
+                        }
+                    }
                 }
-                Ok(())
+                let count = failed.as_ref().map_or(rows.end, |(row, _)| *row) - rows.start;
+                values.truncate(start + count);
+                nulls.append_n_non_nulls(count);
+                Ok(failed)
             }
 
             fn finish((values, mut nulls): Self::Builder, ty: &Type) -> Result<ArrayRef> {
@@ -218,10 +231,11 @@ pub fn map_array<'a, A: Input<'a>, R: Output>(
     mut f: impl FnMut(A) -> Result<R>,
 ) -> Result<ArrayRef> {
     let values = Column::new(array, from, false)?;
-    collect_present(to, array.len(), values.missing(array.len()), |row| f(values.present(row)))
+    collect_present(to, array.len(), values.missing(array.len()), &Err, |row| f(values.present(row)))
 }
 
-/// An array with NULL for each row that is `missing`, and `value` of its number for each other.
+/// An array with NULL for each row that is `missing`, and `value` of its number for each other. A row that fails is NULL too,
+/// unless `catch` gives its failure back.
 ///
 /// It goes by runs of rows that are present, so the inner loop tests no NULL, and does not check for a cancel.
 #[inline]
@@ -229,6 +243,7 @@ pub(super) fn collect_present<R: Output>(
     ty: &Type,
     rows: usize,
     missing: Option<NullBuffer>,
+    catch: &dyn Fn(DataFusionError) -> Result<()>,
     mut value: impl FnMut(usize) -> Result<R>,
 ) -> Result<ArrayRef> {
     let (mut builder, mut done) = (R::builder(ty, rows), 0);
@@ -237,14 +252,19 @@ pub(super) fn collect_present<R: Output>(
         for _ in done..run.start {
             R::push(&mut builder, None)?;
         }
-        done = run.end;
+        done = run.start;
         #[allow(clippy::redundant_closure, reason = "a call through `&mut value` is not inlined")]
-        R::extend(
+        while let Some((row, failure)) = R::extend(
             &mut builder,
-            run,
+            done..run.end,
             #[inline(always)]
             |row| value(row),
-        )?;
+        )? {
+            catch(failure)?;
+            R::push(&mut builder, None)?;
+            done = row + 1;
+        }
+        done = run.end;
     }
     R::finish(builder, ty)
 }

@@ -1,6 +1,6 @@
 //! `try`: NULL for exactly the rows that fail.
 //!
-//! Kernels fail for a whole batch. So the batch is tried first, and only if that fails is it narrowed down.
+//! Most kernels can be told to give NULL for such a row. Others fail for a whole batch, which is then narrowed down.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use super::callable::Results;
 use super::{Lambda, call_kernel};
 use crate::cast::{operand_of_cast, try_cast};
 use crate::failure::rules::where_try_does;
+use crate::kernel::with_null_on_failure;
 use crate::{Context, Invocation, Kernel, Type, Typed, classify};
 
 pub(super) const TRY: Kernel = Kernel::new("try", run).fails(where_try_does).called_on_null();
@@ -39,6 +40,7 @@ pub fn try_(value: Typed, context: &Context) -> Result<Typed> {
     if let Expr::Column(_) = value.expr {
         return Ok(value);
     }
+    let value = Typed { expr: with_null_on_failure(value.expr), ..value };
     call_kernel(TRY, vec![Lambda::bind(&[], |_| Ok(value))?.into()], returns, context)
 }
 
@@ -105,6 +107,6 @@ pub(super) fn can_wait(code: ErrorCode) -> bool {
     is_caught(code) || code == ErrorCode::NotSupported
 }
 
-fn is_caught(code: ErrorCode) -> bool {
+pub fn is_caught(code: ErrorCode) -> bool {
     matches!(code, ErrorCode::DivisionByZero | ErrorCode::NumericOverflow | ErrorCode::InvalidValue)
 }

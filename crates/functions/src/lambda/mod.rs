@@ -12,7 +12,7 @@ mod encoding;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-pub use attempt::{null_on_failure, true_on_failure, try_};
+pub use attempt::{is_caught, null_on_failure, true_on_failure, try_};
 pub use callable::Callable;
 pub use carried::{fails, failure_of, outcome_of, unless_failed, value_of};
 pub use closure::Closure;

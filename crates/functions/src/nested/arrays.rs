@@ -72,13 +72,12 @@ pub(super) fn make(call: &Invocation) -> Result<ArrayRef> {
     if elements.is_empty() {
         return shape.list(new_empty_array(&element_type(call.returns()).to_arrow()));
     }
-    let mut indices = Vec::with_capacity(shape.total());
-    for row in 0..call.rows() {
-        let mut start = 0;
-        for column in &elements {
-            indices.push((start + row.min(column.len() - 1)) as u32);
-            start += column.len();
+    let (mut indices, mut start) = (vec![0; shape.total()], 0);
+    for (position, length) in elements.iter().map(|column| column.len()).enumerate() {
+        for (row, own) in indices.chunks_exact_mut(elements.len()).enumerate() {
+            own[position] = (start + row.min(length - 1)) as u32;
         }
+        start += length;
     }
     Picks { shape, indices }.list(&concatenate(&elements)?)
 }
@@ -103,7 +102,8 @@ fn element_at(call: &Invocation) -> Result<ArrayRef> {
 
 fn pick_one(call: &Invocation, pick: impl Fn(Range<u32>, i64) -> Result<u32>) -> Result<ArrayRef> {
     let (lists, positions) = (Lists::arg(call, 0)?, call.column::<i64>(1)?);
-    let index = |row| lists.get(row).zip(positions.get(row)).map_or(Ok(NO_ELEMENT), |(range, at)| pick(range, at));
+    let pick = |(range, at)| pick(range, at).or_else(|failure| call.catch(failure).map(|()| NO_ELEMENT));
+    let index = |row| lists.get(row).zip(positions.get(row)).map_or(Ok(NO_ELEMENT), pick);
     gather(&lists.values, &(0..call.rows()).map(index).collect::<Result<Vec<_>>>()?)
 }
 

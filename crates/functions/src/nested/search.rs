@@ -50,13 +50,16 @@ fn position(call: &Invocation) -> Result<ArrayRef> {
     call.collect(|row| Ok(found[row].map(|found| if let Found::At(index) = found { index as i64 + 1 } else { 0 })))
 }
 
-fn value_at(call: &Invocation, must_exist: bool) -> Result<ArrayRef> {
+fn value_at(call: &Invocation, mut must_exist: bool) -> Result<ArrayRef> {
     let maps = Lists::arg(call, 0)?;
     let index = |(row, found)| match (found, maps.get(row)) {
         (Some(Found::At(index)), Some(range)) => Ok(range.start + index as u32),
         (Some(_), _) if must_exist => {
             let key = super::maps::describe(call.raw(1), row.min(call.raw(1).len() - 1), call.arg_type(1));
-            Err(invalid_value(format!("the map has no key {key}; element_at gives NULL for a missing key")))
+            call.catch(invalid_value(format!("the map has no key {key}; element_at gives NULL for a missing key")))?;
+            // The failures of the other rows would be caught too.
+            must_exist = false;
+            Ok(NO_ELEMENT)
         }
         _ => Ok(NO_ELEMENT),
     };

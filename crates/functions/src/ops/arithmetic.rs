@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray};
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::nullif;
 use arrow::datatypes::*;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, Operator, ScalarUDF, binary_expr};
@@ -311,12 +312,13 @@ fn zip<T: ArrowPrimitiveType>(
         (left, &[b]) => left.iter().map(|&a| noting(a, b)).collect(),
         (left, right) => left.iter().zip(right).map(|(&a, &b)| noting(a, b)).collect(),
     };
-    let result = PrimitiveArray::<T>::new(values.into(), nulls);
-    let pair = |row: usize| (left[row % left.len()], right[row % right.len()]);
-    let mut valid = (0..result.len()).filter(|row| result.is_valid(*row)).map(pair);
-    match if any_failed { valid.find(|(a, b)| lane(*a, *b).1) } else { None } {
-        Some((_, divisor)) if matches!(symbol, "/" | "%") && divisor.is_zero() => Err(division_by_zero()),
-        Some(_) => Err(overflow(format_args!("'{symbol}'"), call.returns())),
-        None => Ok(Arc::new(result.with_data_type(call.returns().to_arrow()))),
-    }
+    let result = PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(call.returns().to_arrow());
+    let pair = |row: usize| (left[row.min(left.len() - 1)], right[row.min(right.len() - 1)]);
+    let fails = |row| result.is_valid(row) && lane(pair(row).0, pair(row).1).1;
+    call.catch(match if any_failed { (0..result.len()).find(|row| fails(*row)).map(pair) } else { None } {
+        Some((_, divisor)) if matches!(symbol, "/" | "%") && divisor.is_zero() => division_by_zero(),
+        Some(_) => overflow(format_args!("'{symbol}'"), call.returns()),
+        None => return Ok(Arc::new(result)),
+    })?;
+    Ok(nullif(&result, &BooleanBuffer::collect_bool(result.len(), fails).into())?)
 }
