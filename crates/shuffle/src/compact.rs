@@ -4,7 +4,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array, make_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, StructArray, UInt32Array, make_array,
+};
 use arrow::compute::take;
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
@@ -31,6 +33,7 @@ pub fn without_slack(batch: &RecordBatch) -> Result<(RecordBatch, usize), ArrowE
         let own = own_bytes(column);
         let kept = match own {
             Some(own) if column.get_buffer_memory_size() <= 2 * own + 256 => column.clone(),
+            _ if column.data_type().is_nested() => compact(column)?,
             Some(_) if let Some(texts) = column.as_string_view_opt() => Arc::new(own_texts(texts)),
             Some(_) if *column.data_type() != DataType::BinaryView => copy(column)?,
             _ => compact(column)?,
@@ -42,16 +45,27 @@ pub fn without_slack(batch: &RecordBatch) -> Result<(RecordBatch, usize), ArrowE
     Ok((RecordBatch::try_new_with_options(batch.schema(), columns, &options)?, bytes))
 }
 
-/// What the rows of a column take by themselves. Unknown for those that have children.
+/// What the rows of a column take by themselves. Unknown for dictionaries and the like.
 pub(crate) fn own_bytes(column: &ArrayRef) -> Option<usize> {
     let views = column.len() * size_of::<u128>();
     match column.data_type() {
         DataType::Utf8View => Some(views + column.as_string_view().total_buffer_bytes_used()),
         DataType::BinaryView => Some(views + column.as_binary_view().total_buffer_bytes_used()),
+        DataType::Struct(_) => column.as_struct().columns().iter().map(own_bytes).sum(),
+        _ if let Some((offsets, elements)) = list_parts(column) => Some(size_of_val(offsets) + own_bytes(&elements)?),
         DataType::Dictionary(..) => None,
         nested if nested.is_nested() => None,
         _ => column.to_data().get_slice_memory_size().ok(),
     }
+}
+
+/// The offsets of a column of lists or maps, and the elements or entries from the first of those to the last.
+pub(crate) fn list_parts(column: &ArrayRef) -> Option<(&[i32], ArrayRef)> {
+    let (offsets, all): (_, &dyn Array) = match column.as_map_opt() {
+        Some(maps) => (maps.value_offsets(), maps.entries()),
+        None => column.as_list_opt().map(|lists| (lists.value_offsets(), lists.values().as_ref()))?,
+    };
+    Some((offsets, all.slice(offsets[0] as usize, (offsets[column.len()] - offsets[0]) as usize)))
 }
 
 fn all_rows(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
@@ -59,6 +73,14 @@ fn all_rows(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
 }
 
 fn compact_children(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    // These two are built directly, since the general way checks every text again.
+    if let Some((field, offsets, elements, nulls)) = array.as_list_opt().cloned().map(ListArray::into_parts) {
+        return Ok(Arc::new(ListArray::try_new(field, offsets, compact(&elements)?, nulls)?));
+    }
+    if let Some((fields, columns, nulls)) = array.as_struct_opt().cloned().map(StructArray::into_parts) {
+        let columns = columns.iter().map(compact).collect::<Result<_, _>>()?;
+        return Ok(Arc::new(StructArray::try_new_with_length(fields, columns, nulls, array.len())?));
+    }
     let data = array.to_data();
     let children = data.child_data().iter().map(|child| Ok(compact(&make_array(child.clone()))?.to_data()));
     let children = children.collect::<Result<_, ArrowError>>()?;

@@ -9,7 +9,7 @@ use arrow::array::{
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
 use arrow::compute::{cast, concat};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::reader::BufferStreamReader;
 use arrow::ipc::writer::StreamWriter;
@@ -19,8 +19,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::bits::Gathered;
 use super::block::{Block, Body};
 use super::dictionary::{self, Decoded};
-use super::take;
 use super::words::{self, Word};
+use super::{nested, take};
 use crate::{Corrupt, ShuffleError};
 
 /// All but `Other` begin with a validity bitmap.
@@ -31,8 +31,9 @@ pub(super) enum Kind {
     Bits,
     /// Their lengths as words, then their bytes, unless they have a [`dictionary`].
     Strings,
-    /// An Arrow IPC stream of one column, led by its length. Nested types and dictionaries are too rare to earn code of
-    /// their own.
+    /// Lists, maps and rows: see [`nested`].
+    Nested,
+    /// An Arrow IPC stream of one column, led by its length. The other types are too rare to earn code of their own.
     Other,
 }
 
@@ -43,6 +44,7 @@ impl Kind {
             DataType::Utf8 | DataType::Binary | DataType::Utf8View | DataType::BinaryView => Self::Strings,
             // The partial states of aggregates. No block is too large for narrow offsets.
             DataType::LargeBinary => Self::Strings,
+            DataType::List(_) | DataType::Map(..) | DataType::Struct(_) => Self::Nested,
             // No integer has their size and alignment.
             DataType::Interval(_) | DataType::Decimal256(..) => Self::Other,
             other => other.primitive_width().map_or(Self::Other, Self::Words),
@@ -59,11 +61,7 @@ pub struct Layout {
 
 impl Layout {
     pub fn new(schema: SchemaRef) -> Self {
-        let fingerprint = schema.fields().iter().fold(0, |seed, field| match Kind::of(field.data_type()) {
-            Kind::Other => xxh3_64_with_seed(b"described by its own stream", seed),
-            _ => xxh3_64_with_seed(field.data_type().to_string().as_bytes(), seed),
-        });
-        Self { schema, fingerprint: fingerprint as u32 }
+        Self { fingerprint: schema.fields().iter().fold(0, fingerprint) as u32, schema }
     }
 
     /// `room` is for decompressing, and is best used again.
@@ -86,7 +84,18 @@ impl Layout {
     }
 }
 
-fn decode_column(data_type: &DataType, rows: usize, bodies: &mut [Body]) -> Result<ArrayRef, ShuffleError> {
+/// The names of inner fields do not count, since they may differ between a plan and its batches.
+fn fingerprint(seed: u64, field: &FieldRef) -> u64 {
+    let with = |text: &str| xxh3_64_with_seed(text.as_bytes(), seed);
+    match field.data_type() {
+        DataType::List(element) | DataType::Map(element, _) => fingerprint(with("list"), element),
+        DataType::Struct(fields) => fields.iter().fold(with(&format!("{} fields", fields.len())), fingerprint),
+        other if Kind::of(other) == Kind::Other => with("described by its own stream"),
+        flat => with(&flat.to_string()),
+    }
+}
+
+pub(super) fn decode_column(data_type: &DataType, rows: usize, bodies: &mut [Body]) -> Result<ArrayRef, ShuffleError> {
     let kind = Kind::of(data_type);
     if kind == Kind::Other {
         let parts = bodies.iter_mut().map(|body| take_other(data_type, body)).collect::<Result<Vec<_>, _>>()?;
@@ -103,6 +112,7 @@ fn decode_column(data_type: &DataType, rows: usize, bodies: &mut [Body]) -> Resu
             let values = bitmap(bodies)?.unwrap_or_else(|| BooleanBuffer::new_set(rows));
             return Ok(Arc::new(BooleanArray::new(values, nulls)));
         }
+        Kind::Nested => return nested::decode(data_type, rows, bodies, nulls),
         _ if bodies.iter().all(|body| body.bytes.first() == Some(&dictionary::PLAIN)) => {
             bodies.iter_mut().for_each(|body| body.bytes = &body.bytes[1..]);
             return decode_strings(data_type, &numbers(rows, bodies)?, bodies, nulls);
@@ -118,7 +128,7 @@ fn bitmap(bodies: &mut [Body]) -> Result<Option<BooleanBuffer>, Corrupt> {
     Ok(all.finish())
 }
 
-fn numbers<W: Word>(rows: usize, bodies: &mut [Body]) -> Result<Vec<W>, Corrupt> {
+pub(super) fn numbers<W: Word>(rows: usize, bodies: &mut [Body]) -> Result<Vec<W>, Corrupt> {
     let mut all = Vec::with_capacity(rows);
     bodies.iter_mut().try_for_each(|body| words::take_into(&mut body.bytes, body.rows as usize, &mut all))?;
     Ok(all)

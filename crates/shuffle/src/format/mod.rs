@@ -19,6 +19,7 @@ mod columns;
 mod dictionary;
 pub(crate) mod index;
 mod name;
+mod nested;
 mod staging;
 #[cfg(test)]
 mod tests;

@@ -10,6 +10,7 @@ use arrow::error::ArrowError;
 use super::BLOCK_ROWS;
 use super::block::{Body, Draft};
 use super::columns::Layout;
+use super::nested::element_count;
 use super::values::{Column, Order, Span};
 use super::words::SLACK;
 use crate::{Route, without_slack};
@@ -21,6 +22,8 @@ const AMPLE_BYTES: usize = 512 << 10;
 const BLOCK_BYTES: usize = 1 << 20;
 /// A row's partition, its place, and its part of the column that is being put in order.
 const BYTES_PER_ROW: usize = 24;
+/// The partition and the place of a list's element.
+const BYTES_PER_ELEMENT: usize = 8;
 
 pub struct Staging {
     layout: Layout,
@@ -70,7 +73,9 @@ impl Staging {
         let (batch, bytes) = without_slack(batch)?;
         if rows > 0 {
             self.columns.iter_mut().zip(batch.columns()).for_each(|(parts, part)| parts.push(part.clone()));
-            self.bytes += bytes + rows * BYTES_PER_ROW;
+            self.bytes += bytes
+                + rows * BYTES_PER_ROW
+                + batch.columns().iter().map(element_count).sum::<usize>() * BYTES_PER_ELEMENT;
         }
         Ok(batch)
     }
@@ -83,7 +88,7 @@ impl Staging {
         }
         self.bytes = 0;
         let (places, ends) = counting_sort(&targets, self.partitions);
-        let order = Order { partitions: &targets, places: &places };
+        let order = Order { partition_count: self.partitions, partitions: &targets, places: &places };
         let columns = self.columns.iter_mut().map(|parts| Column::scatter(&std::mem::take(parts), &order));
         let columns = columns.collect::<Result<Vec<_>, _>>()?;
         let (mut start, mut body) = (0, Vec::new());

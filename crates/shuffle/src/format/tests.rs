@@ -1,7 +1,8 @@
 use std::sync::Arc;
 
 use arrow::array::*;
-use arrow::compute::{cast, filter_record_batch};
+use arrow::buffer::OffsetBuffer;
+use arrow::compute::{cast, filter_record_batch, nullif};
 use arrow::datatypes::*;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
@@ -46,6 +47,17 @@ fn every_type(rows: usize) -> RecordBatch {
     columns.push(Arc::new(StructArray::try_from(inner.to_vec()).unwrap()));
     columns.push(cast(&lists, &DataType::new_list(DataType::Utf8View, true)).unwrap());
     columns.push(Arc::new(NullArray::new(rows)));
+    // Rows and lists whose NULLs hide values, lists of those, lists without any element, and maps.
+    let hidden = BooleanArray::from_iter((0..rows).map(|row| Some(row % 5 == 1)));
+    let inner = [("row", 13), ("list", 14)].map(|(name, at)| (name, nullif(&columns[at], &hidden).unwrap()));
+    let inner: ArrayRef = Arc::new(StructArray::try_from(inner.to_vec()).unwrap());
+    let lengths = |most| OffsetBuffer::from_lengths((0..rows).map(|row| (row % 3).min(most)));
+    for (elements, most) in [(inner.clone(), 2), (inner, 0), (columns[6].clone(), 2), (columns[6].clone(), 0)] {
+        let field = Field::new_list_field(elements.data_type().clone(), true);
+        columns.push(Arc::new(ListArray::new(field.into(), lengths(most), elements, None)));
+    }
+    let offsets = Vec::from_iter(lengths(1).iter().map(|offset| *offset as u32));
+    columns.push(Arc::new(MapArray::new_from_strings(std::iter::repeat_n("key", rows), &numbers, &offsets).unwrap()));
     RecordBatch::try_from_iter_with_nullable(columns.into_iter().map(|column| ("c", column, true))).unwrap()
 }
 
@@ -186,7 +198,7 @@ fn a_block_is_refused_if_damaged_or_at_any_other_position() {
 #[test]
 fn garbage_under_a_good_checksum_is_an_error_and_not_a_panic() {
     let mut random = ChaCha8Rng::seed_from_u64(2);
-    let batch = every_type(40).project(&[0, 1, 2, 3, 4, 5, 7, 9, 10]).unwrap();
+    let batch = every_type(40).project(&[0, 1, 2, 3, 4, 5, 7, 9, 10, 16, 20]).unwrap();
     let (intact, fingerprint) = (encoded(&batch, false).slice(HEADER_BYTES..), Layout::new(batch.schema()).fingerprint);
     for _ in 0..20_000 {
         let mut body = intact.to_vec();

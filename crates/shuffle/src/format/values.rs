@@ -11,14 +11,15 @@ use arrow::compute::{concat, take};
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 
-use super::bits;
 use super::columns::{Kind, put_other};
 use super::dictionary::{self, Encoded};
 use super::words::{self, MOST_BITS, Word};
+use super::{bits, nested};
 use crate::compact::compact;
 
 /// Where each staged row goes.
 pub(super) struct Order<'a> {
+    pub partition_count: usize,
     pub partitions: &'a [u32],
     /// Its position among all the rows, once they are in order.
     pub places: &'a [u32],
@@ -58,6 +59,7 @@ impl Column {
                 Box::new(bits::scatter(parts, places))
             }
             Kind::Strings => scatter_strings(parts, order)?,
+            Kind::Nested => nested::scatter(parts, order)?,
             Kind::Other => return Ok(Self { validity: None, values: Box::new(Other::new(parts, places)?) }),
         };
         let nulls = numbered(parts).filter_map(|(rows, part)| Some((rows.start, part.nulls()?.inner())));
@@ -81,11 +83,22 @@ impl Column {
 }
 
 /// Each part with the numbers of its rows.
-fn numbered(parts: &[ArrayRef]) -> impl Iterator<Item = (Range<usize>, &ArrayRef)> {
+pub(super) fn numbered(parts: &[ArrayRef]) -> impl Iterator<Item = (Range<usize>, &ArrayRef)> {
     parts.iter().scan(0, |end, part| {
         *end += part.len();
         Some((*end - part.len()..*end, part))
     })
+}
+
+/// The total of the lengths before each, and of all.
+pub(super) fn offsets_of(lengths: &[i32]) -> Result<Vec<usize>, ArrowError> {
+    let (mut offsets, mut total) = (Vec::with_capacity(lengths.len() + 1), 0);
+    offsets.push(0);
+    offsets.extend(lengths.iter().map(|length| {
+        total += *length as u32 as usize;
+        total
+    }));
+    if total > i32::MAX as usize { Err(ArrowError::OffsetOverflowError(total)) } else { Ok(offsets) }
 }
 
 struct Words<W> {
@@ -159,7 +172,7 @@ fn scatter_strings(parts: &[ArrayRef], order: &Order) -> Result<Box<dyn Values>,
     let are_views = matches!(parts[0].data_type(), DataType::Utf8View | DataType::BinaryView);
     let parts = numbered(parts).map(|(rows, part)| with_narrow_offsets(part).map(|data| (rows, data)));
     let parts = parts.collect::<Result<Vec<_>, _>>()?;
-    Ok(match are_views.then(|| Encoded::scatter(&parts, order.places)).flatten() {
+    Ok(match (are_views && !order.places.is_empty()).then(|| Encoded::scatter(&parts, order.places)).flatten() {
         Some(encoded) => Box::new(encoded),
         None => Box::new(Strings::scatter(&parts, order, are_views)?),
     })
@@ -188,18 +201,10 @@ impl Strings {
                 false => places.zip(part.buffer::<i32>(0).windows(2)).for_each(|(at, it)| lengths[at] = it[1] - it[0]),
             }
         }
-        let (mut offsets, mut total) = (Vec::with_capacity(lengths.len() + 1), 0);
-        offsets.push(0);
-        offsets.extend(lengths.iter().map(|length| {
-            total += *length as u32 as usize;
-            total
-        }));
-        if total > i32::MAX as usize {
-            return Err(ArrowError::OffsetOverflowError(total));
-        }
-        let gaps = order.partitions.iter().max().map_or(0, |last| *last as usize + 1);
-        let mut data = vec![0; total + gaps * STRIDE];
-        for (rows, part) in parts {
+        let offsets = offsets_of(&lengths)?;
+        let total = offsets[lengths.len()];
+        let mut data = vec![0; total + order.partition_count * STRIDE];
+        for (rows, part) in parts.iter().filter(|_| total > 0) {
             let places = order.places[rows.clone()].iter().zip(&order.partitions[rows.clone()]);
             let starts = places.map(|(place, partition)| offsets[*place as usize] + *partition as usize * STRIDE);
             if are_views { copy_views(part, starts, &mut data) } else { copy_between_offsets(part, starts, &mut data) }
@@ -264,7 +269,7 @@ impl Other {
         let all = concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
         let mut rows = vec![0; places.len()];
         (0..).zip(places).for_each(|(row, place)| rows[*place as usize] = row);
-        Ok(Self { bytes_per_row: all.get_buffer_memory_size() / all.len(), all, rows: rows.into() })
+        Ok(Self { bytes_per_row: all.get_buffer_memory_size() / all.len().max(1), all, rows: rows.into() })
     }
 }
 
