@@ -37,7 +37,7 @@ use super::subquery_filter::push_into_scan;
 use super::union::ConcatExec;
 use super::{
     DECODING, Input, TaskCounters, TaskEnv, aggregate, asof_join, band_join, join, leaf, range_partition, recursion,
-    runtime_filter, sort, top_n, window,
+    runtime_filter, sort, top_n, unnest, window,
 };
 
 pub struct Assembler {
@@ -134,9 +134,12 @@ impl Assembler {
         operator.for_each(&mut |part| recursive |= matches!(part.action, Action::Recursive { .. }));
         if recursive {
             // A dynamic filter that one round left behind would be wrong for the next.
-            return take_over(plan, &[asof_join::stand_in, join::stand_in, sort::stand_in, window::stand_in])?
-                .transform_up(|operator| Ok(self.finish(operator)))
-                .data();
+            return take_over(
+                plan,
+                &[asof_join::stand_in, join::stand_in, sort::stand_in, unnest::stand_in, window::stand_in],
+            )?
+            .transform_up(|operator| Ok(self.finish(operator)))
+            .data();
         }
         let plan = plan.transform_up(|operator| Ok(sort::without_large_heap(operator, &self.context))).data()?;
         // Dynamic filters skip some of the rows that a join or a top-k in this same task would drop. That would leave
@@ -148,7 +151,7 @@ impl Assembler {
             false => FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?,
         };
         let plan = take_over_in_any_form(plan, aggregate::stand_in_without_keys)?;
-        let offers = [asof_join::stand_in, band_join::stand_in, join::stand_in, sort::stand_in, window::stand_in];
+        let offers = [asof_join::stand_in, band_join::stand_in, join::stand_in, sort::stand_in, unnest::stand_in, window::stand_in];
         take_over(plan, &offers)?.transform_up(|operator| Ok(self.finish(operator))).data()
     }
 

@@ -28,6 +28,7 @@ mod stand_in;
 mod subquery_filter;
 mod top_n;
 mod union;
+mod unnest;
 mod window;
 
 use std::collections::HashMap;
