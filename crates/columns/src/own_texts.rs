@@ -2,10 +2,14 @@
 //!
 //! Arrow's `gc` makes one copy for each text. Neighbouring rows of a page lie only a length apart, so here they share one.
 
+use std::ops::Range;
+
 use arrow::array::{Array, ByteView, MAX_INLINE_VIEW_LEN, StringViewArray};
+use holdfast_interrupt::processor::{PREFETCH_ROWS, prefetch};
 
 /// The length that precedes each text of a page. A gap of up to this size is copied too.
 const GAP_BYTES: usize = 4;
+const CACHE_LINE_BYTES: usize = 64;
 
 #[allow(unsafe_code, reason = "Arrow would check each text again")]
 pub fn own_texts(texts: &StringViewArray) -> StringViewArray {
@@ -18,22 +22,42 @@ pub fn own_texts(texts: &StringViewArray) -> StringViewArray {
         (texts.data_buffers(), texts.views().to_vec(), Vec::with_capacity(most_bytes));
     // The part of one buffer that is to be copied next.
     let (mut buffer, mut run) = (0, 0..0);
-    for view in views.iter_mut().filter(|view| **view as u32 > MAX_INLINE_VIEW_LEN) {
+    for (row, view) in views.iter_mut().enumerate().filter(|(_, view)| **view as u32 > MAX_INLINE_VIEW_LEN) {
+        // The texts that a join or a sort has gathered lie anywhere.
+        if let Some(ahead) = texts.views().get(row + PREFETCH_ROWS).map(|view| ByteView::from(*view))
+            && let Some(buffer) = buffers.get(ahead.buffer_index as usize)
+        {
+            prefetch(buffer, ahead.offset as usize);
+            prefetch(buffer, ahead.offset as usize + (ahead.length as usize).min(CACHE_LINE_BYTES));
+        }
         let long = ByteView::from(*view);
         let start = long.offset as usize;
         let is_near = long.buffer_index as usize == buffer && start.wrapping_sub(run.end) <= GAP_BYTES;
         // Functions have a quick path for buffers that are all ASCII, which a length in a gap must not spoil.
         if !is_near || !long.length.to_le_bytes().is_ascii() {
-            bytes.extend_from_slice(&buffers[buffer][run]);
+            append(&mut bytes, &buffers[buffer], run);
             (buffer, run) = (long.buffer_index as usize, start..start);
         }
         run.end = start + long.length as usize;
         *view = long.with_buffer_index(0).with_offset((bytes.len() + start - run.start) as u32).into();
     }
-    bytes.extend_from_slice(&buffers[buffer][run]);
+    append(&mut bytes, &buffers[buffer], run);
     // SAFETY: The views are those of a valid array. Each that is not inlined now points to its text's place in the copy of
     // its run, and every run has been copied.
     unsafe { StringViewArray::new_unchecked(views.into(), [bytes.into()].into(), texts.nulls().cloned()) }
+}
+
+/// A short run is copied with whatever follows it, since a copy of a fixed size has no branch.
+#[inline(always)]
+fn append(bytes: &mut Vec<u8>, buffer: &[u8], run: Range<usize>) {
+    match buffer[run.start..].first_chunk::<CACHE_LINE_BYTES>() {
+        Some(line) if run.len() <= line.len() && line.len() <= bytes.capacity() - bytes.len() => {
+            let end = bytes.len() + run.len();
+            bytes.extend_from_slice(line);
+            bytes.truncate(end);
+        }
+        _ => bytes.extend_from_slice(&buffer[run]),
+    }
 }
 
 #[cfg(test)]

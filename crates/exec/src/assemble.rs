@@ -151,7 +151,14 @@ impl Assembler {
             false => FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?,
         };
         let plan = take_over_in_any_form(plan, aggregate::stand_in_without_keys)?;
-        let offers = [asof_join::stand_in, band_join::stand_in, join::stand_in, sort::stand_in, unnest::stand_in, window::stand_in];
+        let offers = [
+            asof_join::stand_in,
+            band_join::stand_in,
+            join::stand_in,
+            sort::stand_in,
+            unnest::stand_in,
+            window::stand_in,
+        ];
         take_over(plan, &offers)?.transform_up(|operator| Ok(self.finish(operator))).data()
     }
 

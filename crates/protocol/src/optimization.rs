@@ -51,6 +51,7 @@ optimizations! {
     LargeDistinct = "large_distinct",
     StackedDistinct = "stacked_distinct",
     CompactCountDistinct = "compact_count_distinct",
+    SharedPercentiles = "shared_percentiles",
 
     // Choices of the planner, which count with the stage that they shape.
     BroadcastJoin = "broadcast_join",
@@ -80,6 +81,8 @@ optimizations! {
     DictionaryProbe = "dictionary_probe",
     DictionaryGroups = "dictionary_groups",
     DictionaryHash = "dictionary_hash",
+    FunctionPerDay = "function_per_day",
+    CaseByBuffer = "case_by_buffer",
     NarrowArithmetic = "narrow_arithmetic",
     DenseGroups = "dense_groups",
     SmallRangeGroups = "small_range_groups",

@@ -1,5 +1,6 @@
 """Runs the queries of one seed on a cluster of its own, and judges their answers."""
 
+import random
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -14,11 +15,13 @@ from ...answers.oracle import Oracle
 from ...clients.client import Client, QueryFailed
 from ...cluster import Cluster
 from ...services.s3 import s3_env
+from .functions import FUNCTION_SHAPES
 from .queries import SHAPES, Query, query
-from .tables import write_tables
+from .tables import Schema, write_tables
 
 # Enough for every optimization to act.
-QUERIES_OF_A_SEED = 8 * len(SHAPES)
+CHARTS_OF_A_SEED = 8 * len(SHAPES)
+QUERIES_OF_A_SEED = CHARTS_OF_A_SEED + len(FUNCTION_SHAPES)
 # A large ordered window is spread only over eight slots or more. All other settings are the defaults.
 # So few workers would never merge a shuffle.
 COORDINATOR = {"merge_above_holders": 1}
@@ -70,7 +73,7 @@ def search(
         def try_query(number: int) -> Findings:
             if time.monotonic() > deadline:
                 return Findings()
-            found = judge.judge(tried := query(seed, number, schema))
+            found = judge.judge(tried := _query(seed, number, schema))
             replay = f"python -m harness.random_sql.search --seed {seed} --query {number}"
             found.failures = [f"{replay}\n{tried.text}\n{failure}\n" for failure in found.failures]
             for failure in found.failures:
@@ -80,6 +83,12 @@ def search(
         for found in pool.map(try_query, numbers):
             findings.add(found)
     return findings
+
+
+def _query(seed: int, number: int, schema: Schema) -> Query:
+    if CHARTS_OF_A_SEED <= number < QUERIES_OF_A_SEED:
+        return FUNCTION_SHAPES[number - CHARTS_OF_A_SEED](random.Random(f"{seed} {number}"))
+    return query(seed, number, schema)
 
 
 def optimizations(client: Client) -> list[str]:

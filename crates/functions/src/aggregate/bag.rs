@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use arrow::array::ArrayRef;
 use arrow::compute::SortOptions;
 use datafusion::common::Result;
+use holdfast_interrupt::processor::{prefetch, prefetch_text};
 use serde::{Deserialize, Serialize};
 
 use super::function::Setup;
@@ -14,6 +15,7 @@ use crate::ops;
 
 /// A bag smaller than this is not worth searching for repeats before the end.
 const SMALL_BYTES: usize = 256;
+const PREFETCH_BAGS: usize = 8;
 
 /// One allocation for each group: the parts of its rows, each after its length.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -66,6 +68,10 @@ impl State for Bag {
         Ok(())
     }
 
+    fn prefetch(&self, _: &Rows, _: usize) {
+        prefetch(&self.bytes, self.bytes.len());
+    }
+
     fn merge(&mut self, later: &Self) -> Result<()> {
         self.bytes.extend_from_slice(&later.bytes);
         self.is_distinct |= later.is_distinct;
@@ -101,6 +107,8 @@ impl Bag {
 
 /// A length has seven bits a byte, the lowest first, and the high bit set in all but the last.
 fn push(bytes: &mut Vec<u8>, row: Row) {
+    // Growing by the few bytes of each part would move a small bag several times for one row.
+    bytes.reserve(row.order.len() + row.key.len() + row.values.len() + 3);
     for part in [row.order, row.key, row.values] {
         let mut length = part.len();
         while length >= 0x80 {
@@ -128,17 +136,22 @@ pub struct Unpacked {
 
 impl Unpacked {
     pub fn of(bags: &[Bag], setup: &Setup) -> Result<Self> {
-        let (mut rows, mut lengths) = (Vec::new(), Vec::with_capacity(bags.len()));
-        for bag in bags {
-            let start = rows.len();
+        // Arrow goes over the rows twice for each column. In their bags, each would miss the cache every time.
+        let (mut rows, mut lengths, mut values, mut ends) = (vec![], Vec::with_capacity(bags.len()), vec![], vec![0]);
+        for (number, bag) in bags.iter().enumerate() {
+            bags.get(number + PREFETCH_BAGS).inspect(|ahead| prefetch_text(&ahead.bytes));
             bag.list_rows(&mut rows);
             if !setup.order.is_empty() {
                 // Stable, so that lists which are sorted by the same keys stay parallel where those tie.
-                rows[start..].sort_by_key(|row| row.order);
+                rows.sort_by_key(|row| row.order);
             }
-            lengths.push(rows.len() - start);
+            lengths.push(rows.len());
+            for row in rows.drain(..) {
+                values.extend_from_slice(row.values);
+                ends.push(values.len());
+            }
         }
-        Ok(Self { columns: decode(&setup.arguments, rows.iter().map(|row| row.values))?, lengths })
+        Ok(Self { columns: decode(&setup.arguments, ends.windows(2).map(|it| &values[it[0]..it[1]]))?, lengths })
     }
 
     /// The rows of each group.

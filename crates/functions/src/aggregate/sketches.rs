@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, Float64Array, Int64Array, ListArray};
+use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Float32Type, Float64Type, Int64Type};
 use datafusion::common::Result;
 use serde::de::DeserializeOwned;
@@ -27,7 +28,7 @@ pub fn functions() -> Vec<Aggregate> {
     let bytes = |_: &[Type]| Type::Varbinary;
     vec![
         Aggregate::new("approx_distinct", |_| Type::Bigint, Distinct::finish).repeatable(Repeatable::Always).or_zero(),
-        // These take a double, its weight, and a fraction or an array of them.
+        // These take a double, its weight, and some fractions or an array of them.
         Aggregate::new("approx_percentile", |_| Type::Double, Percentiles::one),
         Aggregate::new("approx_percentiles", |_| Type::array(Type::Double), Percentiles::many),
         // These take values, or sketches to merge.
@@ -229,22 +230,28 @@ impl Percentiles {
 }
 
 impl State for Percentiles {
-    type Batch = (Float64Array, Float64Array, ArrayRef);
+    /// The values, their weights, the fractions, and the rows in which any of those is NULL.
+    type Batch = (Float64Array, Float64Array, Vec<ArrayRef>, Option<NullBuffer>);
 
     const IS_SMALL: bool = false;
 
     fn read(arguments: &[ArrayRef], _: &Setup) -> Result<Self::Batch> {
-        Ok((arguments[0].as_primitive().clone(), arguments[1].as_primitive().clone(), Arc::clone(&arguments[2])))
+        let nulls = arguments.iter().fold(None, |all, column| NullBuffer::union(all.as_ref(), column.nulls()));
+        Ok((arguments[0].as_primitive().clone(), arguments[1].as_primitive().clone(), arguments[2..].to_vec(), nulls))
     }
 
-    fn add(&mut self, (values, weights, fractions): &Self::Batch, row: usize) -> Result<()> {
-        if values.is_null(row) || weights.is_null(row) || fractions.is_null(row) {
+    fn add(&mut self, (values, weights, fractions, nulls): &Self::Batch, row: usize) -> Result<()> {
+        if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
             return Ok(());
         }
         if self.fractions.is_empty() {
-            let own = fractions.as_list_opt().map_or_else(|| fractions.slice(row, 1), |all: &ListArray| all.value(row));
+            let own = |column: &ArrayRef| {
+                column.as_list_opt().map_or_else(|| column.slice(row, 1), |all: &ListArray| all.value(row))
+            };
+            let own = Vec::from_iter(fractions.iter().map(own));
             let check = |it: Option<f64>| checked_fraction(it.ok_or_else(|| invalid_value("a percentile is NULL"))?);
-            self.fractions = own.as_primitive::<Float64Type>().iter().map(check).collect::<Result<_>>()?;
+            self.fractions =
+                own.iter().flat_map(|own| own.as_primitive::<Float64Type>()).map(check).collect::<Result<_>>()?;
         }
         self.digest.insert(values.value(row), weights.value(row))
     }

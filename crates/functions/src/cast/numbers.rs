@@ -13,6 +13,19 @@ pub const POWERS_OF_TEN: [i128; 39] = {
     powers
 };
 
+/// The greatest exponent whose power of ten a double holds.
+const EXACT_SCALE: u8 = 22;
+
+/// To convert one of 128 bits takes a call to the compiler's library.
+const EXACT_POWERS: [f64; EXACT_SCALE as usize + 1] = {
+    let (mut powers, mut exponent) = ([1.; _], 1);
+    while exponent <= EXACT_SCALE as usize {
+        powers[exponent] = POWERS_OF_TEN[exponent] as f64;
+        exponent += 1;
+    }
+    powers
+};
+
 pub fn ten_to(exponent: u8) -> i128 {
     POWERS_OF_TEN[usize::from(exponent)]
 }
@@ -47,15 +60,13 @@ pub fn rescale(digits: i128, from_scale: u8, to_scale: u8) -> Option<i128> {
 /// The nearest double.
 #[inline]
 pub fn decimal_to_double(digits: i128, scale: u8) -> f64 {
-    /// The greatest exponent whose power of ten a double holds.
-    const EXACT_SCALE: u8 = 22;
     /// The greatest exponent whose power of five leaves two bits more than a double has, in a quotient of 128 bits.
     const DIVISIBLE_SCALE: u8 = 31;
     match i64::try_from(digits) {
         // Only one step rounds: the conversion of a whole number, or the division of two that are exact.
         Ok(digits) if scale == 0 => digits as f64,
         Ok(digits) if digits.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS && scale <= EXACT_SCALE => {
-            digits as f64 / ten_to(scale) as f64
+            digits as f64 / EXACT_POWERS[usize::from(scale)]
         }
         _ if digits != 0 && scale <= DIVISIBLE_SCALE => {
             // A power of ten is one of five times one of two, which only changes the exponent.
@@ -82,10 +93,10 @@ pub fn decimal_to_real(digits: i128, scale: u8) -> f32 {
 /// A float stands for the shortest decimal that reads back as it, so 0.285 rounds up although its double lies below.
 pub fn float_to_decimal<F: Float>(value: F, scale: u8) -> Option<i128> {
     // That decimal and this product agree in their first `F::DIGITS` digits, so they round alike unless they are near a half.
-    let scaled = value.into() * ten_to(scale.min(18)) as i64 as f64;
+    let scaled = value.into() * EXACT_POWERS[usize::from(scale.min(18))];
     let whole = scaled as i64;
     let beyond_half = (scaled - whole as f64).abs() - 0.5;
-    if scale <= 18 && beyond_half < 0.5 && beyond_half.abs() * ten_to(F::DIGITS as u8) as f64 > scaled.abs() {
+    if scale <= 18 && beyond_half < 0.5 && beyond_half.abs() * EXACT_POWERS[F::DIGITS] > scaled.abs() {
         return Some((whole + i64::from(beyond_half > 0.) * scaled.signum() as i64).into());
     }
     parse_decimal(&shortest_text(value), scale)

@@ -7,6 +7,7 @@ use datafusion::common::Result;
 
 use super::calendar::{self, Civil, DAY};
 use super::column::out_of_range;
+use super::local::{days, map_days};
 use super::moment::{Moment, NANOS_PER_MILLI};
 use super::unit::{Length, Unit};
 use super::{TIMES, TIMESTAMPS};
@@ -32,12 +33,13 @@ pub fn register(registry: &mut Registry) {
         .kernel(&format!("varchar, {ty}, {other} -> bigint"), difference);
     }
     for ty in ["date"].iter().chain(&TIMESTAMPS) {
-        registry
-            .scalar("last_day_of_month", "The last day of the month.")
-            .fails(on_overflow)
-            .kernel(&format!("{ty} -> date"), |call| {
-                call.map1(|at: Moment| Ok(Moment::utc(Civil::from_days(at.days()).last_of_month().days() * DAY)))
-            });
+        registry.scalar("last_day_of_month", "The last day of the month.").fails(on_overflow).kernel(
+            &format!("{ty} -> date"),
+            |call| {
+                let last = |day| Ok(Moment::utc(Civil::from_days(day).last_of_month().days() * DAY));
+                map_days(&days(call.raw(0), call.arg_type(0))?, call.returns(), last)
+            },
+        );
     }
     let mut sequences = registry.scalar("sequence", "").kernel("date, date -> array(date)", sequence);
     for ty in ["date", "timestamp(p)"] {
@@ -67,25 +69,36 @@ fn units<'a>(call: &'a Invocation, ty: &'a Type) -> Result<impl Fn(&str) -> Resu
 
 fn truncate(call: &Invocation) -> Result<ArrayRef> {
     let unit = units(call, call.returns())?;
-    if let Some(Ok(unit)) = call.constant(0)?.map(&unit)
-        && let Some(micros) = ordinary_utc_micros(call)
-    {
-        let starts: TimestampMicrosecondArray = micros.unary(|micros| unit.floor(micros.div_euclid(1000)) * 1000);
-        return Ok(Arc::new(starts.with_data_type(call.returns().to_arrow())));
+    match (call.constant(0)?.map(&unit), only_zone(call.arg_type(1))) {
+        (Some(Ok(unit)), Some(Zone::UTC))
+            if unit <= Unit::Week
+                && let Some(micros) = ordinary_micros(call) =>
+        {
+            let starts: TimestampMicrosecondArray = micros.unary(|micros| unit.floor(micros.div_euclid(1000)) * 1000);
+            return Ok(Arc::new(starts.with_data_type(call.returns().to_arrow())));
+        }
+        (Some(Ok(unit)), Some(zone)) if unit.follows_clocks() => {
+            let start = |day| unit.start_around(day, zone).ok_or_else(|| out_of_range(call.returns()));
+            return map_days(&days(call.raw(1), call.arg_type(1))?, call.returns(), start);
+        }
+        _ => {}
     }
     call.map2(|name: &str, at: Moment| unit(name)?.truncate(at).ok_or_else(|| out_of_range(call.returns())))
 }
 
-/// Gives the second argument if it is microseconds on clocks that are never reset, as most tables' timestamps are, and none is
-/// so remote that the start of its year could be out of range.
-fn ordinary_utc_micros<'a>(call: &'a Invocation) -> Option<&'a TimestampMicrosecondArray> {
-    let is_utc = match *call.arg_type(1) {
-        Type::Timestamp(_) => true,
-        Type::TimestampTz { zone, .. } => zone == Some(Zone::UTC),
-        _ => false,
-    };
-    let micros: &TimestampMicrosecondArray =
-        call.raw(1).as_primitive_opt().filter(|_| is_utc && !call.is_constant(1))?;
+/// The zone in which all dates or timestamps of a type are read, unless each has its own.
+fn only_zone(ty: &Type) -> Option<Zone> {
+    match *ty {
+        Type::Date | Type::Timestamp(_) => Some(Zone::UTC),
+        Type::TimestampTz { zone, .. } => zone,
+        _ => None,
+    }
+}
+
+/// Gives the second argument if it is microseconds, as most tables' timestamps are, and none is so remote that the start of its
+/// week could be out of range.
+fn ordinary_micros<'a>(call: &'a Invocation) -> Option<&'a TimestampMicrosecondArray> {
+    let micros: &TimestampMicrosecondArray = call.raw(1).as_primitive_opt().filter(|_| !call.is_constant(1))?;
     micros.values().iter().all(|micros| micros.unsigned_abs() < 1 << 60).then_some(micros)
 }
 

@@ -4,8 +4,9 @@ use arrow::array::{Array, ArrayRef};
 use datafusion::common::{Result, internal_err};
 
 use super::calendar::{DAY, MINUTE};
+use super::column::out_of_range;
 use super::moment::Moment;
-use super::{interval, parse, render};
+use super::{interval, local, parse, render};
 use crate::error::{invalid_value, quoted};
 use crate::kernel::{Column, Input, Output, map_array};
 use crate::{Context, Type, Typed, Zone};
@@ -55,6 +56,10 @@ pub fn cast(array: &ArrayRef, from: &Type, to: &Type, context: &Context) -> Resu
             map_array(array, from, to, |text: &str| read(text, to, context).ok_or_else(|| cannot_read(text, to)))
         }
         (_, Type::Varchar(length)) => to_text(array, from, *length, render::date),
+        (Type::Timestamp(_) | Type::TimestampTz { .. }, Type::Date) => {
+            let narrow = |day: i64| i32::try_from(day).map_err(|_| out_of_range(to));
+            map_array(&local::days(array, from)?, &Type::Bigint, to, narrow)
+        }
         _ if is_temporal(from) && is_temporal(to) => {
             map_array(array, from, to, |moment| Ok(convert(moment, from, to, context)))
         }

@@ -27,7 +27,7 @@ pub enum Moments<'a> {
 
 /// What a value beyond every calendar reads as is refused as a result, so it cannot pass for another.
 #[inline(always)]
-fn from_ticks(ticks: i64, unit: TimeUnit, zone: Zone) -> Moment {
+pub(super) fn from_ticks(ticks: i64, unit: TimeUnit, zone: Zone) -> Moment {
     let (millis, nanos) = match unit {
         TimeUnit::Nanosecond => (ticks.div_euclid(1_000_000), ticks.rem_euclid(1_000_000)),
         TimeUnit::Microsecond => (ticks.div_euclid(1000), ticks.rem_euclid(1000) * 1000),

@@ -2,18 +2,20 @@
 
 use super::calendar::{DAY, HOUR, MINUTE, SECOND};
 use super::field::Field;
-use super::moment::Moment;
+use super::local::{days, map_days, map_local};
 use super::{TIMES, TIMESTAMPS};
+use crate::Registry;
 use crate::failure::rules::never;
 use crate::kernel::Run;
-use crate::{Registry, Type};
 
 /// A kernel for each field, so that the choice of field is not made again for each row.
 macro_rules! reader {
     ($field:ident) => {
-        |call| match call.arg_type(0) {
-            Type::Date => call.map1(|days: i32| Ok(Field::$field.of_day(days.into(), 0))),
-            _ => call.map1(|moment: Moment| Ok(Field::$field.of(moment.local()))),
+        |call| match (call.raw(0), call.arg_type(0)) {
+            (array, ty) if Field::$field.is_of_date() => {
+                map_days(&days(array, ty)?, call.returns(), |day| Ok(Field::$field.of_day(day, 0)))
+            }
+            (array, ty) => map_local(array, ty, |local| Field::$field.of(local)),
         }
     };
 }

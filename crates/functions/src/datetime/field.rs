@@ -42,6 +42,11 @@ impl Field {
         }
     }
 
+    /// Whether it is the same all day.
+    pub fn is_of_date(self) -> bool {
+        self < Self::HalfDay
+    }
+
     #[inline(always)]
     pub fn of(self, local_ms: i64) -> i64 {
         self.of_day(local_ms.div_euclid(DAY), local_ms.rem_euclid(DAY))

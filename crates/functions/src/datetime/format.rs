@@ -4,8 +4,10 @@ use std::fmt::Write;
 
 use arrow::array::ArrayRef;
 use datafusion::common::{DataFusionError, Result};
+use holdfast_protocol::Optimization;
 
 use super::calendar::{Civil, DAY, MINUTE};
+use super::local::{map_days, rounded_days};
 use super::moment::Moment;
 use super::pattern::Pattern;
 use super::{TIMESTAMPS, interval, parse, render};
@@ -140,6 +142,16 @@ fn joda(call: &Invocation) -> impl Fn(&str) -> Result<Pattern> + use<> {
 /// Patterns have milliseconds at most, so a timestamp is rounded to them.
 fn write(call: &Invocation, compile: impl Fn(&str) -> Result<Pattern>) -> Result<ArrayRef> {
     let mut patterns = Compiled::new(call, 1, compile);
+    if let Some(Ok(pattern)) = call.constant(1)?.map(|format| patterns.get(format))
+        && pattern.is_of_date()
+        && Optimization::FunctionPerDay.is_enabled()
+    {
+        return map_days(&rounded_days(call.raw(0), call.arg_type(0))?, call.returns(), |day| {
+            holdfast_interrupt::check();
+            let mut text = String::with_capacity(32);
+            pattern.write(&mut text, Moment::utc(day * DAY)).map(|()| text)
+        });
+    }
     call.write2(|out, at: Moment, format| patterns.get(format)?.write(out, at.round(3)))
 }
 

@@ -12,6 +12,7 @@ mod field;
 mod format;
 mod interval;
 mod literal;
+mod local;
 mod moment;
 mod operators;
 mod parse;

@@ -4,6 +4,7 @@ use std::fmt;
 
 use super::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND, WEEK};
 use super::moment::Moment;
+use crate::Zone;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Unit {
@@ -59,7 +60,7 @@ impl Unit {
     }
 
     /// Hours and less measure time that passes. Days and more follow the clocks on the wall, which may be reset.
-    fn follows_clocks(self) -> bool {
+    pub(super) fn follows_clocks(self) -> bool {
         self >= Self::Day
     }
 
@@ -82,13 +83,21 @@ impl Unit {
         }
     }
 
+    /// For a unit of a day or more: the start of the one that holds a local day.
+    pub(super) fn start_around(self, day: i64, zone: Zone) -> Option<Moment> {
+        let local = Some(self.floor(day * DAY)).filter(|local| Moment::RANGE.contains(local))?;
+        Some(Moment { millis: zone.instant(local), nanos: 0, zone })
+    }
+
     /// A day starts when its midnight first occurs. An hour that the clocks repeat is two hours, each with its own start.
     #[inline(always)]
     pub(super) fn truncate(self, moment: Moment) -> Option<Moment> {
+        if self.follows_clocks() {
+            return self.start_around(moment.days(), moment.zone);
+        }
         let (zone, offset) = (moment.zone, moment.offset());
         let local = Some(self.floor(moment.millis + offset)).filter(|local| Moment::RANGE.contains(local))?;
-        let millis = if self.follows_clocks() { zone.instant(local) } else { zone.instant_preferring(local, offset) };
-        Some(Moment { millis, nanos: 0, zone })
+        Some(Moment { millis: zone.instant_preferring(local, offset), nanos: 0, zone })
     }
 
     #[inline(always)]

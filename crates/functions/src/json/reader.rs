@@ -348,9 +348,39 @@ fn is_space(byte: u8) -> bool {
     matches!(byte, b' ' | b'\t' | b'\n' | b'\r')
 }
 
-/// How many bytes come before the first quote, backslash or control character. Looks at eight at a time.
+/// How many bytes come before the first quote, backslash or control character.
 #[inline(always)]
 fn plain_prefix(bytes: &[u8]) -> usize {
+    let mut done = 0;
+    #[cfg(target_arch = "x86_64")]
+    while let Some(chunk) = bytes[done..].first_chunk() {
+        match special_bytes(chunk) {
+            0 => done += chunk.len(),
+            special => return done + special.trailing_zeros() as usize,
+        }
+    }
+    done += plain_prefix_by_words(&bytes[done..]);
+    done
+}
+
+/// A bit for each quote, backslash or control character.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+#[allow(unsafe_code, reason = "vector instructions")]
+fn special_bytes(chunk: &[u8; 16]) -> u32 {
+    use std::arch::x86_64::*;
+    // SAFETY: Every x86-64 processor has SSE2, and the chunk has the size of a vector.
+    unsafe {
+        let bytes = _mm_loadu_si128(chunk.as_ptr().cast());
+        let equal = |byte: u8| _mm_cmpeq_epi8(bytes, _mm_set1_epi8(byte as i8));
+        let control = _mm_cmpeq_epi8(_mm_min_epu8(bytes, _mm_set1_epi8(0x1f)), bytes);
+        _mm_movemask_epi8(_mm_or_si128(_mm_or_si128(equal(b'"'), equal(b'\\')), control)) as u32
+    }
+}
+
+/// The same on any processor, eight bytes at a time.
+#[inline(always)]
+fn plain_prefix_by_words(bytes: &[u8]) -> usize {
     const ONES: u64 = u64::MAX / 255;
     // The top bit of the first byte below `limit` is set, and of none before it.
     let below = |word: u64, limit: u64| word.wrapping_sub(ONES * limit) & !word & (ONES << 7);

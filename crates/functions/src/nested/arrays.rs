@@ -227,15 +227,17 @@ pub(super) fn join(call: &Invocation) -> Result<ArrayRef> {
     let elements = cast_array(&elements, element_type(call.arg_type(0)), &Type::VARCHAR, &call.context())?;
     let (is_null, elements, separators) = (null_test(&elements), elements.as_string_view(), call.column::<&str>(1)?);
     let replacements = (call.arg_count() > 2).then(|| call.column::<&str>(2)).transpose()?;
-    call.collect(|row| {
+    call.collect_text(|out, row| {
         let replacement = replacements.as_ref().map_or(Some(None), |column| column.get(row).map(Some));
         let (Some(range), Some(separator), Some(replacement)) = (shape.get(row), separators.get(row), replacement)
         else {
-            return Ok(None);
+            return Ok(false);
         };
         let mut parts =
             range.filter_map(|index| if is_null(index) { replacement } else { Some(elements.value(index)) });
         check_size(parts.clone().map(|part| part.len() + separator.len()).sum())?;
-        Ok(Some(parts.join(separator)))
+        out.extend(parts.next());
+        parts.for_each(|part| out.extend([separator, part]));
+        Ok(true)
     })
 }

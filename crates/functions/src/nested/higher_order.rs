@@ -73,7 +73,8 @@ fn map_filter(call: &Invocation) -> Result<ArrayRef> {
 
 fn passing(call: &Invocation, shape: &Shape, parameters: &[&ArrayRef]) -> Result<Picks> {
     let outcomes = call.lambda(1)?.apply(parameters, &shape.rows())?;
-    let passes = |&index: &usize| outcome(outcomes.as_boolean(), index) == Some(true);
+    let outcomes = outcomes.as_boolean_opt();
+    let passes = |&index: &usize| outcomes.and_then(|it| outcome(it, index)) == Some(true);
     Picks::of(call.rows(), |row| Some(shape.get(row)?.filter(passes).map(|index| index as u32)))
 }
 

@@ -1,6 +1,17 @@
 //! Upper and lower case, letter by letter. One character always stays one, so that the length in a type holds.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{Array, ArrayRef, AsArray, ByteView, MAX_INLINE_VIEW_LEN, StringViewArray, StringViewBuilder};
+use arrow::buffer::Buffer;
+use datafusion::common::Result;
+use holdfast_columns::own_texts;
+use holdfast_interrupt::processor::Vectors;
+use holdfast_protocol::Optimization;
+use itertools::Itertools;
+
+use super::counts::continuation_bytes;
+use crate::Invocation;
 
 static LOWER: LazyLock<CaseTable> = LazyLock::new(|| CaseTable::new(lower_letter));
 static UPPER: LazyLock<CaseTable> = LazyLock::new(|| CaseTable::new(upper_letter));
@@ -9,6 +20,81 @@ static UPPER: LazyLock<CaseTable> = LazyLock::new(|| CaseTable::new(upper_letter
 const LAST_WITH_CASE: char = '\u{1efff}';
 /// Marks an entry whose character must be decoded. No other entry has this bit, since a byte's top bit never flips.
 const IRREGULAR: u16 = 0x8000;
+
+/// So many of a batch's first texts say whether most are ASCII.
+const SAMPLE_ROWS: usize = 32;
+/// More text than this is converted row by row, which can be cancelled.
+const MOST_BUFFER_BYTES: usize = 16 << 20;
+
+pub fn lower_all(call: &Invocation) -> Result<ArrayRef> {
+    convert_all(call, |byte| byte.to_ascii_lowercase(), lower)
+}
+
+pub fn upper_all(call: &Invocation) -> Result<ArrayRef> {
+    convert_all(call, |byte| byte.to_ascii_uppercase(), upper)
+}
+
+fn convert_all(call: &Invocation, letter: impl Fn(u8) -> u8, text: impl Fn(&mut String, &str)) -> Result<ArrayRef> {
+    let texts = call.raw(0).as_string_view();
+    let by_buffer = texts.total_buffer_bytes_used() <= MOST_BUFFER_BYTES
+        && texts.iter().flatten().take(SAMPLE_ROWS).filter(|text| !text.is_ascii()).count() <= SAMPLE_ROWS / 2
+        && Optimization::CaseByBuffer.fires();
+    if by_buffer { Ok(Arc::new(convert_buffers(texts, letter, text))) } else { call.write1(text) }
+}
+
+/// Converts the ASCII letters of all texts in one pass, and then does each text again that has other characters.
+/// `letter` must turn ASCII into ASCII, and leave other bytes and zeros alone.
+#[allow(unsafe_code, reason = "Arrow would check each text again")]
+fn convert_buffers(
+    texts: &StringViewArray,
+    letter: impl Fn(u8) -> u8,
+    text: impl Fn(&mut String, &str),
+) -> StringViewArray {
+    let (own, mut seen) = (own_texts(texts), 0);
+    let convert = |bytes: &[u8], seen: &mut u8| {
+        let mut converted = bytes.to_vec();
+        *seen |= Vectors::widest().run(
+            #[inline(always)]
+            || {
+                let mut seen = 0;
+                for byte in &mut converted {
+                    (seen, *byte) = (seen | *byte, letter(*byte));
+                }
+                seen
+            },
+        );
+        converted
+    };
+    let mut buffers = own.data_buffers().iter().map(|it| Buffer::from_vec(convert(it, &mut seen))).collect_vec();
+    let (converted_views, mut inline_seen) = (convert(own.views().inner(), &mut 0), 0);
+    let view = |(view, converted): (&u128, &[u8; 16])| {
+        // A view has its text after its length, or else the text's first four bytes.
+        let is_inline = *view as u32 <= MAX_INLINE_VIEW_LEN;
+        let letters = std::hint::select_unpredictable(is_inline, u128::MAX << 32, u128::from(u32::MAX) << 32);
+        inline_seen |= view & letters;
+        view & !letters | u128::from_le_bytes(*converted) & letters
+    };
+    let mut views = own.views().iter().zip(converted_views.as_chunks().0).map(view).collect_vec();
+    if !seen.is_ascii() || !inline_seen.to_le_bytes().is_ascii() {
+        let rows = continuation_bytes(&own).into_iter().positions(|bytes| bytes > 0).collect_vec();
+        let (mut others, mut out) = (StringViewBuilder::with_capacity(rows.len()), String::new());
+        for row in &rows {
+            out.clear();
+            text(&mut out, own.value(*row));
+            others.append_value(&out);
+        }
+        let others = others.finish();
+        for (row, view) in rows.into_iter().zip(others.views()) {
+            let long = ByteView::from(*view);
+            let moved = || long.with_buffer_index(long.buffer_index + buffers.len() as u32).into();
+            views[row] = if long.length <= MAX_INLINE_VIEW_LEN { *view } else { moved() };
+        }
+        buffers.extend_from_slice(others.data_buffers());
+    }
+    // SAFETY: Each view is one of `own`, or one of `others` that has followed its buffer. In the former, a text and its copy
+    // in the view have had the same ASCII bytes replaced by others, which leaves UTF-8 valid and padding zero.
+    unsafe { StringViewArray::new_unchecked(views.into(), buffers.into(), texts.nulls().cloned()) }
+}
 
 /// Appends the text in lower case.
 pub fn lower(out: &mut String, text: &str) {
@@ -111,6 +197,26 @@ mod tests {
     #[test]
     fn the_tables_agree_with_the_letters_for_every_character() {
         ('\0'..=char::MAX).for_each(|symbol| check(symbol.encode_utf8(&mut [0; 4])));
+    }
+
+    #[test]
+    fn whole_buffers_give_what_each_text_gives() {
+        let random = &mut ChaCha8Rng::seed_from_u64(1);
+        for (longest, other_share) in itertools::iproduct!([5, 20, 300], [0., 0.0002, 0.05, 0.9]) {
+            let mut text = |_| {
+                let length = random.random_range(0..longest);
+                let symbol = |random: &mut ChaCha8Rng| match random.random_bool(other_share) {
+                    true => *['É', 'İ', 'Ⱥ', '語'].choose(random).unwrap(),
+                    false => random.random_range('\0'..='\x7f'),
+                };
+                random.random_bool(0.9).then(|| String::from_iter((0..length).map(|_| symbol(random))))
+            };
+            let texts = StringViewArray::from_iter((0..1000).map(&mut text)).slice(7, 990);
+            let lowered = convert_buffers(&texts, |byte| byte.to_ascii_lowercase(), lower);
+            lowered.to_data().validate_full().unwrap();
+            let expected = texts.iter().map(|text| Some(String::from_iter(text?.chars().map(lower_letter))));
+            assert_eq!(lowered, StringViewArray::from_iter(expected));
+        }
     }
 
     #[test]

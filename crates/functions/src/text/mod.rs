@@ -6,6 +6,7 @@ mod binary;
 mod case;
 mod color;
 mod compose;
+mod counts;
 pub(crate) mod encoding;
 mod extension;
 mod format;

@@ -7,6 +7,7 @@ use datafusion::common::Result;
 use datafusion::logical_expr::Expr;
 use memchr::memmem::{self, Finder};
 
+use super::counts::continuation_bytes;
 use super::{char_count, require};
 use crate::escaped_text::is_safe_prefix;
 use crate::failure::rules::never;
@@ -94,10 +95,11 @@ fn is_plainly_ascii(texts: &StringViewArray) -> bool {
 
 fn length(call: &Invocation) -> Result<ArrayRef> {
     let texts = call.raw(0).as_string_view();
+    let mut lengths = Vec::from_iter(texts.lengths().map(i64::from));
     if !is_plainly_ascii(texts) {
-        return call.map1(|text: &str| Ok(char_count(text) as i64));
+        lengths.iter_mut().zip(continuation_bytes(texts)).for_each(|(length, bytes)| *length -= i64::from(bytes));
     }
-    Ok(Arc::new(Int64Array::new(texts.lengths().map(i64::from).collect(), texts.nulls().cloned())))
+    Ok(Arc::new(Int64Array::new(lengths.into(), texts.nulls().cloned())))
 }
 
 fn position(text: &str, offset: Option<usize>) -> i64 {

@@ -8,7 +8,7 @@ use datafusion::common::Result;
 use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 use rust_stemmers::{Algorithm, Stemmer};
 
-use super::case::{lower, upper};
+use super::case::{lower_all, upper_all};
 use super::require;
 use crate::error::{invalid_value, not_supported, quoted};
 use crate::failure::rules::never;
@@ -17,14 +17,8 @@ use crate::{Invocation, Registry};
 pub fn register(registry: &mut Registry) {
     for text in ["varchar(x)", "char(x)"] {
         let same = format!("{text} -> {text}");
-        registry
-            .scalar("lower", "In lower case, letter by letter.")
-            .fails(never)
-            .kernel(&same, |call| call.write1(lower));
-        registry
-            .scalar("upper", "In upper case, letter by letter.")
-            .fails(never)
-            .kernel(&same, |call| call.write1(upper));
+        registry.scalar("lower", "In lower case, letter by letter.").fails(never).kernel(&same, lower_all);
+        registry.scalar("upper", "In upper case, letter by letter.").fails(never).kernel(&same, upper_all);
         (registry.scalar("reverse", "The characters, bytes or elements in the opposite order.").fails(never))
             .kernel(&same, |call| call.write1(|out, text: &str| out.extend(text.chars().rev())));
     }

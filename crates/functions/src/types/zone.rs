@@ -167,9 +167,19 @@ impl Zone {
     }
 
     fn offset_by_rules(self, instant_ms: i64) -> i64 {
-        let Some(region) = self.region() else { return 0 };
-        let indexed = region.offsets.get_or_init(|| Offsets::new(region.rules())).at(instant_ms.div_euclid(SECOND));
-        i64::from(indexed.unwrap_or_else(|| region.rules().to_offset(within_rules(instant_ms)).seconds())) * SECOND
+        self.offsets()(instant_ms)
+    }
+
+    /// [`Self::offset`], for many instants.
+    #[inline(always)]
+    pub(crate) fn offsets(self) -> impl Fn(i64) -> i64 {
+        let region = self.region().map(|it| (it, it.offsets.get_or_init(|| Offsets::new(it.rules()))));
+        #[inline(always)]
+        move |instant_ms: i64| {
+            let Some((region, offsets)) = region else { return i64::from(self.0) * MINUTE };
+            let indexed = offsets.at(instant_ms.div_euclid(SECOND));
+            i64::from(indexed.unwrap_or_else(|| region.rules().to_offset(within_rules(instant_ms)).seconds())) * SECOND
+        }
     }
 
     /// What a region's clocks are called at an instant, such as `EST`.

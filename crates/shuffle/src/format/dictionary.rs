@@ -23,6 +23,7 @@ const MOST_VALUES: usize = 64;
 const MOST_VALUE_BYTES: usize = 64;
 /// The hash table is sparse, so that nearly every value is found at the first try.
 const SLOT_BITS: u32 = 12;
+const RECENT_BITS: u32 = 8;
 
 pub(super) struct Encoded {
     values: Vec<Vec<u8>>,
@@ -39,8 +40,15 @@ impl Encoded {
             (Table { slots: [-1; 1 << SLOT_BITS], entries: Vec::new() }, vec![0; places.len()]);
         for (rows, part) in parts {
             let buffers: Vec<&[u8]> = part.buffers()[1..].iter().map(|buffer| buffer.as_slice()).collect();
-            for (place, view) in places[rows.clone()].iter().zip(part.buffer::<u128>(0)) {
-                codes[*place as usize] = table.code_of(*view, &buffers)?;
+            // Rows from a file's dictionary repeat the very same views, whose texts need not be read again.
+            // No view has all its bits set.
+            let mut recent = [(u128::MAX, 0); 1 << RECENT_BITS];
+            for (place, &view) in places[rows.clone()].iter().zip(part.buffer::<u128>(0)) {
+                let known = &mut recent[slot_of(view as u64, (view >> 64) as u64, RECENT_BITS)];
+                if known.0 != view {
+                    *known = (view, table.code_of(view, &buffers)?);
+                }
+                codes[*place as usize] = known.1;
             }
         }
         let values: Vec<_> = table.entries.into_iter().map(|(_, value)| value).collect();
@@ -49,6 +57,10 @@ impl Encoded {
         stored.extend(values.iter().flatten());
         Some(Self { values, stored, codes })
     }
+}
+
+fn slot_of(low: u64, high: u64, bits: u32) -> usize {
+    ((low ^ high.rotate_left(7)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - bits)) as usize
 }
 
 struct Table {
@@ -65,8 +77,7 @@ impl Table {
             .then(|| &buffers[buffer_index as usize][offset as usize..][..length as usize]);
         let last = long.and_then(<[u8]>::last_chunk).map_or((view >> 64) as u64, |last| u64::from_le_bytes(*last));
         let key = u128::from(last) << 64 | u128::from(view as u64);
-        let mut slot =
-            ((view as u64 ^ last.rotate_left(7)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SLOT_BITS)) as usize;
+        let mut slot = slot_of(view as u64, last, SLOT_BITS);
         while let Some((own_key, value)) = self.entries.get(self.slots[slot] as usize) {
             if *own_key == key && long.is_none_or(|long| long == value) {
                 return Some(self.slots[slot]);

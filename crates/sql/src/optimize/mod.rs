@@ -20,6 +20,7 @@ mod null_safe_keys;
 mod nullable_recursions;
 mod partition_conditions;
 mod patches;
+mod percentiles;
 mod plain_choices;
 mod repeated_keys;
 mod risky_conditions;
@@ -105,7 +106,7 @@ pub fn optimize(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = single_distinct::rewrite(push_down(plan)?)?;
     let plan = summarized_files::rewrite(metadata_aggregates::rewrite(plan)?)?;
     let plan = top_n_threshold::rewrite(count_distinct::rewrite(with_joins_by_cost(plan)?)?)?;
-    keep_column_of_series(plain_choices::rewrite(json_paths::rewrite(plan)?)?)
+    keep_column_of_series(plain_choices::rewrite(json_paths::rewrite(percentiles::rewrite(plan)?)?)?)
 }
 
 /// How widely work can be divided, for the rewrites that pay only if it is.

@@ -1,6 +1,5 @@
 //! The exact total of one group or one window frame.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
@@ -10,6 +9,7 @@ use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Int16Type, Int3
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
+use foldhash::HashMap;
 
 use super::{Kind, Terms, Totaling, subtotals, totals_array, wide};
 
@@ -132,7 +132,7 @@ pub struct DistinctTotal {
 
 impl DistinctTotal {
     pub(super) fn new(totaling: Totaling) -> Self {
-        Self { total: Total::new(totaling), copies: HashMap::new() }
+        Self { total: Total::new(totaling), copies: HashMap::default() }
     }
 }
 

@@ -104,6 +104,16 @@ impl Pattern {
         vec![Convention::All; self.conventions().len()]
     }
 
+    /// Whether it writes the same all day.
+    pub fn is_of_date(&self) -> bool {
+        self.items.iter().all(|item| match item {
+            Item::Number { field, .. } | Item::TwoDigitYear { field, .. } | Item::Name { field, .. } => {
+                field.is_of_date()
+            }
+            other => matches!(other, Item::Literal(_)),
+        })
+    }
+
     pub fn has_zone(&self) -> bool {
         self.items.iter().any(|item| matches!(item, Item::Offset { .. } | Item::ZoneId | Item::ZoneName { .. }))
     }

@@ -9,10 +9,13 @@ use arrow::array::{ArrayRef, BinaryViewArray, MAX_INLINE_VIEW_LEN, StringViewArr
 use arrow::buffer::Buffer;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
+use holdfast_interrupt::processor::prefetch;
 
 use super::cursor::{Cursor, Stored};
 use crate::parquet::block::NEGLIGIBLE_BYTES;
 use crate::vector::spread;
+
+const PREFETCH_BYTES: usize = 2048;
 
 /// Values that have been read. Each view is within its buffer, and the dictionary's buffer comes first.
 pub struct Views {
@@ -61,6 +64,8 @@ impl Views {
         let (stored, buffer) = (&bytes[..], u32::try_from(self.buffers.len()).ok()?);
         let (mut end, mut unchecked) = (0, 0);
         for _ in 0..count {
+            // Each length says where the next is, so a cache miss would stop the whole loop.
+            prefetch(stored, end + PREFETCH_BYTES);
             let (length, rest) = stored[end..].split_first_chunk()?;
             let (length, start) = (u32::from_le_bytes(*length), end + 4);
             let (value, offset) = (rest.get(..length as usize)?, u32::try_from(start).ok()?);
