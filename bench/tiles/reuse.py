@@ -2,6 +2,7 @@
 
 import dataclasses
 import itertools
+import math
 import random
 import statistics
 import time
@@ -69,7 +70,9 @@ class Run:
             tiles = self.mix(self.options.rate, self.options.duration)
             self.send(tiles, name)
             self.send([dataclasses.replace(tile, reuse=False) for tile in tiles], f"{name}, off")
-        return [self.figures[name][cost] / self.figures[f"{name}, off"][cost] for cost in ("MB scanned", "CPU ms")]
+        on, off = self.figures[name], self.figures[f"{name}, off"]
+        # Viewers are told of no bytes.
+        return [on[cost] / (off[cost] or math.nan) for cost in ("MB scanned", "CPU ms")]
 
 
 def _mix(run: Run) -> str:
