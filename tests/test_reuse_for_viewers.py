@@ -1,5 +1,6 @@
 """Work is reused beneath row filters, masks and views where a rule allows it, and no viewer sees another's rows."""
 
+import itertools
 from collections.abc import Callable
 
 import duckdb
@@ -11,7 +12,7 @@ OWN = "owner = current_user"
 # Only `cat` has rows without parcels, and its total of `large` overflows.
 SALES = """SELECT ['ann', 'bob', 'cat'][1 + range % 3] AS owner, (range % 7)::int AS depot, range % 100 AS cents,
     IF(range % 3 = 2, 0, 1 + range % 5) parcels, IF(range % 3 = 2, 1::bigint << 62, 1) AS large,
-    'card ' || range % 11 AS card FROM range(120000)"""
+    'card ' || range % 11 AS card, range id FROM range(120000)"""
 DEPOTS = "SELECT range::int AS depot, range % 2 AS area FROM range(7)"
 
 
@@ -73,6 +74,37 @@ def test_viewers_share_the_groups_among_which_their_filters_pick(start):
     # A condition on the filter's column picks among the same groups, and finds none of another's.
     for user in ("ann", "bob", "ann"):
         viewers.stats(user, "SELECT count(*), sum(cents) FROM sales WHERE owner = 'cat'")
+
+
+@pytest.mark.parametrize("reuse", ["shared", "account"])
+def test_a_window_slides_beneath_a_filter(start, reuse):
+    viewers, starts = start(FILTERED, reuse=reuse), iter(range(100, 30_000))
+    sql = "SELECT depot, count(*), sum(cents) FROM sales WHERE id >= {} GROUP BY 1 ORDER BY 1"
+    for user in ("ann", "bob", "ann"):
+        wait_until(lambda user=user: viewers.stats(user, sql.format(next(starts)))["reused_bytes"], "partial results")
+
+
+def test_on_many_small_files_a_customers_first_query_uses_the_work_of_others(new_cluster, tables):
+    rows = "SELECT range * 7 % 50 customer, range % 3 status, range cents, range // 500 part FROM range(32000)"
+    (tables / "events").mkdir()
+    with duckdb.connect() as db:
+        db.execute(f"CREATE TABLE events AS {rows}")
+        for part in range(64):
+            db.sql(f"FROM events WHERE part = {part}").write_parquet(str(tables / "events" / f"{part}.parquet"))
+        client, customers = (
+            new_cluster(tables, coordinator={"reuse": "account"}).start(workers=1).client(),
+            itertools.cycle(range(50)),
+        )
+
+        def next_customer_scans_nothing() -> bool:
+            own = f"customer = {next(customers)} AND status <> 1"
+            sql = f"SELECT status, count(*), sum(cents), avg(cents) FROM events WHERE {own} GROUP BY 1 ORDER BY 1"
+            result = client.query(sql)
+            assert result.rows == db.sql(sql).fetchall()
+            stats = client.wait_ended(result.id)["stats"]
+            return stats["scanned_bytes"] == 0 and not stats["reused_result"]
+
+        wait_until(next_customer_scans_nothing, "shared partial results")
 
 
 def test_a_viewer_is_served_by_a_scan_that_only_another_has_asked_for(start):

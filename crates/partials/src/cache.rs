@@ -24,7 +24,6 @@ const MOST_VARIANTS: usize = 256;
 const EVICTED_PARTS: usize = 8;
 /// Less work than scanning so many rows is cheap. A large table's entries have more.
 const CHEAP_WORK: u64 = 1 << 20;
-const MOST_IDLE_MINUTES: u8 = 10;
 
 pub struct Cache {
     capacity_bytes: usize,
@@ -93,7 +92,7 @@ impl Cache {
     pub fn forget_idle(&self) {
         self.state.lock().retain(|slot| {
             slot.idle_minutes = slot.idle_minutes.saturating_add(1);
-            slot.idle_minutes < MOST_IDLE_MINUTES || slot.entry.contents.work >= CHEAP_WORK
+            slot.idle_minutes < slot.entry.contents.idle_minutes || slot.entry.contents.work >= CHEAP_WORK
         });
     }
 
@@ -188,7 +187,7 @@ impl Survey for Cache {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::entry::tests::{entry, lookup};
+    use crate::entry::tests::{MOST_IDLE_MINUTES, entry, lookup};
 
     fn has(cache: &Cache, extent: u8) -> bool {
         !cache.find_in(&lookup(&[extent]), &[0], usize::MAX).is_empty()
@@ -206,6 +205,16 @@ mod tests {
             cache.forget_idle();
         }
         assert_eq!(([1, 2, 3].map(|it| has(&cache, it)), cache.bytes()), ([true, false, true], full_bytes / 3 * 2));
+    }
+
+    #[test]
+    fn a_cheap_entry_of_old_files_outlasts_an_idle_hour() {
+        let (cache, contents) = (Cache::new(1 << 20), entry(&[1], 100, 1).contents);
+        cache.keep(Entry::seal(crate::Contents { idle_minutes: 90, ..contents }));
+        (0..60).for_each(|_| cache.forget_idle());
+        assert!(has(&cache, 1));
+        (0..90).for_each(|_| cache.forget_idle());
+        assert!(!has(&cache, 1));
     }
 
     #[test]

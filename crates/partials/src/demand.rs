@@ -27,7 +27,8 @@ struct Misses {
 }
 
 impl Demand {
-    /// Notes a miss, and says whether this query should make the entries. If `is_urgent`, the first viewer may.
+    /// Notes a miss, and says whether this query should make the entries. A `viewer` is known by its filter.
+    /// If `is_urgent`, the first one may.
     pub fn should_make(&self, key: ReuseKey, viewer: &str, is_urgent: bool, now: Instant) -> bool {
         let (mut keys, viewer) = (self.0.lock(), xxh3_64(viewer.as_bytes()));
         if keys.len() >= MOST_KEYS {

@@ -95,6 +95,8 @@ pub struct Contents {
     pub scanned_bytes: u64,
     /// What it took to make, in the unit of [`Lookup::work`].
     pub work: u64,
+    /// For how long it stays without being used, if it is cheap to make. The older its files, the longer.
+    pub idle_minutes: u8,
 }
 
 /// Contents with the checksum that they got from the task that made them.
@@ -224,13 +226,24 @@ impl Lookup {
 pub(crate) mod tests {
     use super::*;
 
+    pub const MOST_IDLE_MINUTES: u8 = 10;
+
     fn ids(extents: &[u8]) -> Vec<ExtentId> {
         extents.iter().map(|extent| ExtentId([*extent; 16])).collect()
     }
 
     pub fn entry(extents: &[u8], bytes: usize, work: u64) -> Entry {
         let (key, extents, blocks) = (ReuseKey([1; 32]), ids(extents), vec![(1, vec![0; bytes].into())]);
-        Entry::seal(Contents { key, shard: 0, extents, validity: vec![], blocks, scanned_bytes: 0, work })
+        Entry::seal(Contents {
+            key,
+            shard: 0,
+            extents,
+            validity: vec![],
+            blocks,
+            scanned_bytes: 0,
+            work,
+            idle_minutes: MOST_IDLE_MINUTES,
+        })
     }
 
     pub fn lookup(extents: &[u8]) -> Lookup {

@@ -143,8 +143,16 @@ mod tests {
             let (caches, shards) = (Vec::from_iter((0..workers).map(|_| Cache::new(1 << 30))), Shards::for_rows(rows));
             for extents in extents(0..FILES).chunks(3) {
                 let (shard, extents, blocks) = (shards.of(extents[0]), extents.into(), vec![(1, vec![0; 100].into())]);
-                let contents =
-                    Contents { key: KEY, shard, extents, validity: vec![], blocks, scanned_bytes: 0, work: 1 };
+                let contents = Contents {
+                    key: KEY,
+                    shard,
+                    extents,
+                    validity: vec![],
+                    blocks,
+                    scanned_bytes: 0,
+                    work: 1,
+                    idle_minutes: 10,
+                };
                 let entry = Arc::new(Entry::seal(contents));
                 homes.of(entry.shard()).iter().for_each(|home| caches[home.id.number() as usize].insert(entry.clone()));
             }

@@ -33,7 +33,7 @@ pub use lower::row_bytes;
 pub use result_key::ResultKey;
 pub use settings::{Fleet, PlannerSettings};
 
-use stages::{Covered, Progress, Sizing};
+use stages::{Progress, Sizing};
 
 /// Half of what a link carries in one message.
 const MAX_MESSAGE_BYTES: usize = 128 << 20;
@@ -87,7 +87,7 @@ pub async fn plan(
     .await
 }
 
-/// Like [`plan`], for a statement whose tables are pinned already. With a `demand`, viewers under different row filters
+/// Like [`plan`], for a statement whose tables are pinned already. With a `demand`, queries under different filters
 /// may share partial results.
 pub async fn plan_pinned(
     pinned: Pinned,
@@ -113,14 +113,7 @@ async fn plan_in_scope(
 ) -> Result<Planned, QueryError> {
     let capacity = Capacity { slots: NonZero::new(fleet.slots), task_bytes: settings.partition_bytes };
     let analyzed = holdfast_sql::analyze_pinned(pinned, tables, capacity).await?;
-    let for_all_viewers = match demand {
-        Some(demand) => reuse::graph_for_all_viewers(&analyzed, context, settings, kept, demand).await,
-        None => None,
-    };
-    let (graph, schema, covered) = match for_all_viewers {
-        Some(found) => found,
-        None => graph_of(&analyzed, context, settings).await.map(|(graph, schema)| (graph, schema, Covered::new()))?,
-    };
+    let (graph, schema, covered) = reuse::best_graph(&analyzed, context, settings, kept, demand).await?;
     let sizing = Sizing::new(settings, fleet).for_tables_of(&graph);
     let (schema, columns) = match analyzed.mode {
         Mode::Run if analyzed.change.is_some() => {

@@ -30,6 +30,8 @@ pub struct ExtentFacts {
     pub scanned_bytes: u64,
     /// Its rows that are not read, because their bounds rule them out.
     pub pruned_rows: u64,
+    /// When its file was written, in milliseconds since 1970, if that is known.
+    pub modified_ms: Option<i64>,
 }
 
 /// The extents that begin before a row group, and that row group unless the file ends first.
@@ -71,7 +73,9 @@ fn steps(scan: &Scan, split: usize, file: &Arc<OpenFile>, comparisons: &[Compari
     let (mut steps, mut begun) = (Vec::new(), Vec::new());
     for extent in split.extents() {
         let validity = vec![Validity::default(); comparisons.len()];
-        let (mut facts, mut read) = (ExtentFacts { validity, scanned_bytes: 0, pruned_rows: 0 }, Vec::new());
+        let modified_ms = Some(file.footer.modified_ms);
+        let (mut facts, mut read) =
+            (ExtentFacts { validity, scanned_bytes: 0, pruned_rows: 0, modified_ms }, Vec::new());
         let own = file.footer.row_groups.iter().enumerate().filter(|(_, it)| extent.holds_row_group_at(it.offset));
         for (position, row_group) in own {
             for ((validity, comparison), bounds) in facts.validity.iter_mut().zip(comparisons).zip(&bounds) {

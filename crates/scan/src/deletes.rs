@@ -16,7 +16,7 @@ use holdfast_tables::invalid_text::bytes_column;
 use holdfast_tables::memory::{ReadMemory, Reading};
 use holdfast_tables::overwrites::{Accepted, Written};
 use holdfast_tables::schema::{TableColumn, schema_of};
-use holdfast_tables::small_files::Expiry;
+use holdfast_tables::small_files::{Expiry, SHORTEST_IDLE, if_small};
 use moka::future::Cache;
 use roaring::RoaringTreemap;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore};
@@ -76,8 +76,12 @@ impl DeleteFiles {
             footers,
             columns,
             memory,
-            positions: positions.expire_after(Expiry(|file: &Arc<PinnedFile>, _| file.size)).build(),
-            vectors: vectors.expire_after(Expiry(|(file, _): &(Arc<PinnedFile>, _), _| file.size)).build(),
+            positions: positions
+                .expire_after(Expiry(|file: &Arc<PinnedFile>, _| if_small(file.size, || SHORTEST_IDLE)))
+                .build(),
+            vectors: vectors
+                .expire_after(Expiry(|(file, _): &(Arc<PinnedFile>, _), _| if_small(file.size, || SHORTEST_IDLE)))
+                .build(),
             keys: keys.build(),
             accepted: Accepted::default(),
         }

@@ -36,7 +36,7 @@ pub trait SplitReader: Debug + Send + Sync {
         let extents = stream::iter(Vec::from_iter(scan.splits.iter().flat_map(Split::extents)));
         let events = extents.flat_map(move |extent| {
             let validity = comparisons.iter().map(|comparison| comparison.validity(None, 0)).collect();
-            let facts = ExtentFacts { validity, scanned_bytes: extent.bytes(), pruned_rows: 0 };
+            let facts = ExtentFacts { validity, scanned_bytes: extent.bytes(), pruned_rows: 0, modified_ms: None };
             let rows = ScanExec { splits: [extent].into(), ..scan.clone() }.read(batch_rows);
             stream::iter([Ok(ScanEvent::Extent(facts))]).chain(rows.map_ok(ScanEvent::Rows))
         });

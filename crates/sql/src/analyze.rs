@@ -46,15 +46,17 @@ pub struct Analyzed {
     /// Whether its plan depends on the moment of its start, and not only on the date.
     pub reads_clock: bool,
     listings: Vec<metadata::Demand>,
-    /// Present if it has a barrier.
+    /// `plan` and `shared`, for [`Self::with_late_filter`].
     plans: Option<Plans>,
 }
 
-/// A query whose row filter picks among the groups of an aggregate, so that all viewers can share the work beneath.
+/// A query whose filter picks among the groups of an aggregate, so that all viewers can share the work beneath.
 pub struct LateFiltered {
     pub analyzed: Analyzed,
     /// The stored columns that the filter reads.
     pub columns: Vec<String>,
+    /// Tells the filter from other viewers'.
+    pub filter: String,
     /// Whether the query groups by all of those anyway.
     pub adds_no_key: bool,
 }
@@ -74,7 +76,7 @@ impl Analyzed {
             plans: None,
             ..*self
         };
-        Some(LateFiltered { analyzed, columns: late.columns, adds_no_key: late.adds_no_key })
+        Some(LateFiltered { analyzed, columns: late.columns, filter: late.filter, adds_no_key: late.adds_no_key })
     }
 }
 
@@ -527,8 +529,7 @@ fn optimized(Bound { plans, columns, .. }: Bound, request: &Request, capacity: C
     let plans = share_scans(plans.optimize(optimize)?)?.rewrite(|plan, _| guard_risky_items(plan))?;
     let plans = plans.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
     let plans = plans.rewrite(|plan, _| declare_recursions_nullable(guard_risky_conditions(plan)?))?;
-    let with_barrier = plans.shared.iter().any(SharedPlan::is_barrier).then(|| plans.clone());
-    let Plans { root, shared, .. } = plans;
+    let Plans { root, shared, .. } = plans.clone();
     let all = || shared.iter().map(|shared| &shared.plan).chain([&root]);
     limits::check_constants(all())?;
     let listings = metadata::demands(all())?;
@@ -545,6 +546,6 @@ fn optimized(Bound { plans, columns, .. }: Bound, request: &Request, capacity: C
         may_reuse,
         reads_clock,
         listings,
-        plans: with_barrier,
+        plans: Some(plans),
     })
 }

@@ -65,7 +65,8 @@ impl Plans {
             node.metrics.plan_reused();
             return Ok((kept.planned.clone(), None));
         }
-        let demand = (node.settings.reuse == Reuse::Shared && pinned.may_share()).then_some(&self.demand);
+        let is_shared = node.settings.reuse == Reuse::Shared && pinned.may_share();
+        let demand = Some(&self.demand).filter(|_| is_shared || !pinned.access().has_barrier);
         let planned =
             plan_pinned(pinned, tables, context, &node.settings.planner, fleet, &*node.partials, demand).await?;
         // An `EXPLAIN ANALYZE` has no result key. It is planned anew, for the partial aggregates that there are now.

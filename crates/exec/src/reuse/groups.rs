@@ -33,6 +33,8 @@ pub struct Group {
     pub scanned_bytes: u64,
     pub work: u64,
     pub pruned_rows: u64,
+    /// When the newest of its files was written, in milliseconds since 1970.
+    pub modified_ms: i64,
     is_stored: bool,
 }
 
@@ -103,7 +105,7 @@ impl Groups {
         Some((group, self.current.is_some()))
     }
 
-    fn begin(&mut self, ExtentFacts { validity, scanned_bytes, pruned_rows }: ExtentFacts) {
+    fn begin(&mut self, ExtentFacts { validity, scanned_bytes, pruned_rows, modified_ms }: ExtentFacts) {
         let (id, work, is_stored) = self.coming.next().expect("a scan has only the extents of its splits");
         let extent = Group {
             shard: self.shards.of(id),
@@ -112,6 +114,7 @@ impl Groups {
             scanned_bytes,
             work,
             pruned_rows,
+            modified_ms: modified_ms.unwrap_or(i64::MAX),
             is_stored,
         };
         if self.current.as_ref().is_some_and(|group| self.ends_before(group, &extent)) {
@@ -122,6 +125,7 @@ impl Groups {
             group.scanned_bytes += scanned_bytes;
             group.work = group.work.saturating_add(work);
             group.pruned_rows += pruned_rows;
+            group.modified_ms = group.modified_ms.max(extent.modified_ms);
         } else {
             self.current = Some(extent);
         }

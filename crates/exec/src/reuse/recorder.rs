@@ -9,6 +9,7 @@ use holdfast_partials::{Contents, Entry, Hit, MOST_ENTRY_BYTES};
 use holdfast_plan::reuse::LEAST_WORK;
 use holdfast_protocol::ReuseKey;
 use holdfast_shuffle::{Body, Layout, Route, Staging};
+use holdfast_tables::small_files::idle_time;
 use itertools::Itertools;
 
 use super::groups::Group;
@@ -48,7 +49,7 @@ impl Recorder {
 
     /// `None` if the entry would not be worth its size.
     pub fn into_entry(self, key: ReuseKey, group: Group) -> Result<Option<Entry>> {
-        let Group { shard, extents, validity, scanned_bytes, work, pruned_rows, .. } = group;
+        let Group { shard, extents, validity, scanned_bytes, work, pruned_rows, modified_ms, .. } = group;
         let pays = work >= (LEAST_WORK / 2).max(self.rows.saturating_mul(LEAST_WORK_PER_ROW));
         let Some(mut staging) = self.staging.filter(|_| pays) else { return Ok(None) };
         let mut blocks = Vec::new();
@@ -57,7 +58,9 @@ impl Recorder {
             Result::<()>::Ok(())
         })?;
         let done = work.saturating_sub(pruned_rows);
-        let entry = Entry::seal(Contents { key, shard, extents, validity, blocks, scanned_bytes, work: done });
+        let idle_minutes = (idle_time(modified_ms).as_secs() / 60) as u8;
+        let entry =
+            Entry::seal(Contents { key, shard, extents, validity, blocks, scanned_bytes, work: done, idle_minutes });
         Ok((entry.bytes() as u64 <= work.min(MOST_ENTRY_BYTES as u64)).then_some(entry))
     }
 }

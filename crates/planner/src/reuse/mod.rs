@@ -30,7 +30,7 @@ use holdfast_plan::scan::ColumnEstimate;
 use holdfast_plan::template::Expr;
 
 use key::Keys;
-pub use viewers::graph_for_all_viewers;
+pub use viewers::best_graph;
 
 /// A subplan is left alone if it is known to make more than one row of so many that it scans.
 const LEAST_REDUCTION: u64 = 32;

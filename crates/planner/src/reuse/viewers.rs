@@ -2,6 +2,9 @@
 //!
 //! The first plan aggregates every viewer's rows, and then picks its own groups. It is far cheaper than the second while
 //! its entries are there, and a few times dearer while they are not.
+//!
+//! A query's own `customer = 7` gets the same choice only on a table of many small files. Most of the work there is to
+//! open them, so the first plan costs little more to make, and the second cannot help a customer's first query.
 
 use std::time::Instant;
 
@@ -9,8 +12,8 @@ use datafusion::arrow::datatypes::SchemaRef;
 use holdfast_partials::{Demand, Survey};
 use holdfast_plan::graph::{Graph, Kind};
 use holdfast_plan::reuse::work_of_extents;
-use holdfast_protocol::QueryContext;
-use holdfast_sql::Analyzed;
+use holdfast_protocol::{QueryContext, QueryError};
+use holdfast_sql::{Analyzed, Mode};
 
 use crate::stages::{Covered, coverage};
 use crate::{PlannerSettings, graph_of};
@@ -18,14 +21,56 @@ use crate::{PlannerSettings, graph_of};
 /// To aggregate all rows of a file takes about so many times as long as to aggregate one viewer's.
 const COST_OF_ALL_ROWS: u64 = 4;
 
-/// The graph that filters late, with the entries that were found for it. `None` if the usual one is better.
-pub async fn graph_for_all_viewers(
+/// With fewer files than this, or larger ones, a query's own filter stays where it is.
+const MANY_FILES: usize = 32;
+const SMALL_FILE_ROWS: u64 = 16 << 10;
+
+/// A query's graph, the schema of its rows, and the entries that have been found for it.
+type Chosen = (Graph, SchemaRef, Covered);
+
+/// Without a `demand`, no filter is moved.
+pub async fn best_graph(
+    analyzed: &Analyzed,
+    context: &QueryContext,
+    settings: &PlannerSettings,
+    kept: &dyn Survey,
+    demand: Option<&Demand>,
+) -> Result<Chosen, QueryError> {
+    let demand = demand.filter(|_| analyzed.may_reuse && matches!(analyzed.mode, Mode::Run));
+    let late = async |most_files| for_all_viewers(analyzed, context, settings, kept, demand?, most_files).await;
+    if analyzed.access.has_barrier
+        && let Some(chosen) = late(usize::MAX).await
+    {
+        return Ok(chosen);
+    }
+    let (graph, schema) = graph_of(analyzed, context, settings).await?;
+    if !analyzed.access.has_barrier
+        && let Some(files) = many_small_files(&graph)
+        && let Some(chosen) = late(2 * files).await
+    {
+        return Ok(chosen);
+    }
+    Ok((graph, schema, Covered::new()))
+}
+
+/// How many files a reusable scan has, if they are many and small.
+fn many_small_files(graph: &Graph) -> Option<usize> {
+    graph.reusable.iter().find_map(|reusable| {
+        let Kind::Scan(scan) = &graph.nodes[reusable.scan].kind else { return None };
+        let files = scan.files.listed()?.len();
+        (files >= MANY_FILES && scan.files.rows() <= files as u64 * SMALL_FILE_ROWS).then_some(files)
+    })
+}
+
+/// The graph that filters late, if that is the better one and scans at most so many files.
+async fn for_all_viewers(
     analyzed: &Analyzed,
     context: &QueryContext,
     settings: &PlannerSettings,
     kept: &dyn Survey,
     demand: &Demand,
-) -> Option<(Graph, SchemaRef, Covered)> {
+    most_files: usize,
+) -> Option<Chosen> {
     let late = analyzed.with_late_filter()?;
     let (graph, schema) = graph_of(&late.analyzed, context, settings).await.ok()?;
     // The new barrier comes last, and its plan has only that one partial aggregate.
@@ -42,7 +87,7 @@ pub async fn graph_for_all_viewers(
         return None;
     }
 
-    let splits = scan.files.listed()?;
+    let splits = scan.files.listed().filter(|splits| splits.len() <= most_files)?;
     let found = coverage(reusable, splits, kept).await?;
     let work = Vec::from_iter(splits.iter().flat_map(work_of_extents));
     let all: u64 = work.iter().sum();
@@ -53,7 +98,8 @@ pub async fn graph_for_all_viewers(
         // Work for others must not make a query pass its limits.
         let limits = &context.limits;
         let is_limited = [limits.scan_bytes, limits.cpu_ms].iter().any(Option::is_some);
-        if is_limited || !demand.should_make(reusable.key, &context.user, late.adds_no_key, Instant::now()) {
+        let is_urgent = late.adds_no_key && analyzed.access.has_barrier;
+        if is_limited || !demand.should_make(reusable.key, &late.filter, is_urgent, Instant::now()) {
             return None;
         }
     }

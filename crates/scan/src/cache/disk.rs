@@ -50,7 +50,9 @@ impl DiskCache {
     /// `folder` must exist and be empty. The cache never takes the disk below half of the space that is free now.
     pub fn new(folder: PathBuf, capacity_bytes: u64) -> Self {
         let weigh = |_: &Key, entry: &Arc<Entry>| entry.bytes().max(LEAST_WEIGHT).try_into().unwrap_or(u32::MAX);
-        let expiry = small_files::Expiry(|_, entry: &Arc<Entry>| entry.file.size);
+        let expiry = small_files::Expiry(|_, entry: &Arc<Entry>| {
+            small_files::if_small(entry.file.size, || small_files::SHORTEST_IDLE)
+        });
         let free_bytes = free_bytes(&folder);
         let capacity_bytes = capacity_bytes.min(free_bytes / 4);
         Self {

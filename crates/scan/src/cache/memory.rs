@@ -50,6 +50,7 @@ impl Contents {
 struct Entry {
     contents: Contents,
     file_bytes: u64,
+    modified_ms: i64,
 }
 
 /// Holds a file's values and nothing that a query made of them. A column gets in only if it is asked for more often
@@ -80,7 +81,9 @@ impl std::fmt::Debug for ColumnCache {
 impl ColumnCache {
     pub fn new(capacity_bytes: u64, disk: Option<DiskCache>, fetcher: Arc<Fetcher>) -> Self {
         let weigh = |_: &Key, entry: &Entry| entry.contents.memory_bytes().try_into().unwrap_or(u32::MAX);
-        let expiry = small_files::Expiry(|_, entry: &Entry| entry.file_bytes);
+        let expiry = small_files::Expiry(|_, entry: &Entry| {
+            small_files::if_small(entry.file_bytes, || small_files::idle_time(entry.modified_ms))
+        });
         let entries = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).expire_after(expiry).build();
         let largest_bytes = (capacity_bytes / LARGEST_SHARE) as usize;
         let (flights, stash, cache_peers, ticket) = Default::default();
@@ -197,9 +200,9 @@ impl ColumnCache {
         self.entries.run_pending_tasks();
     }
 
-    fn insert(&self, key: Key, contents: Contents, file_bytes: u64) {
+    fn insert(&self, key: Key, contents: Contents, footer: &Footer) {
         if contents.memory_bytes() <= self.largest_bytes {
-            self.entries.insert(key, Entry { contents, file_bytes });
+            self.entries.insert(key, Entry { contents, file_bytes: footer.size, modified_ms: footer.modified_ms });
             // Left to itself the cache evicts in batches, and would overshoot by dozens of columns.
             self.entries.run_pending_tasks();
         }
@@ -299,8 +302,8 @@ impl Column {
         let whole = self.decoded.filter(|blocks| blocks.len() * self.block_rows >= self.row_group.rows as usize);
         match (whole, self.contents) {
             (_, Contents::Decoded(_)) => {}
-            (Some(blocks), _) => self.cache.insert(key, Contents::Decoded(blocks.into()), self.footer.size),
-            (None, encoded) => self.cache.insert(key, encoded, self.footer.size),
+            (Some(blocks), _) => self.cache.insert(key, Contents::Decoded(blocks.into()), &self.footer),
+            (None, encoded) => self.cache.insert(key, encoded, &self.footer),
         }
     }
 }

@@ -135,7 +135,12 @@ impl Scan {
         let reader = reader.map_err(|error| external(error.in_file(&run.file.pinned, None)))?;
         let announcement = self.comparisons.as_ref().map(|comparisons| {
             let validity = comparisons.iter().map(|comparison| comparison.validity(None, 0)).collect();
-            ScanEvent::Extent(ExtentFacts { validity, scanned_bytes: run.bytes.end - run.bytes.start, pruned_rows: 0 })
+            ScanEvent::Extent(ExtentFacts {
+                validity,
+                scanned_bytes: run.bytes.end - run.bytes.start,
+                pruned_rows: 0,
+                modified_ms: None,
+            })
         });
         self.current = Some((run, columns, reader));
         Ok(announcement.into_iter().collect())

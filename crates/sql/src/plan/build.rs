@@ -7,12 +7,14 @@ use arrow::datatypes::Schema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, NullEquality, Result, ScalarValue};
 use datafusion::execution::context::ExecutionProps;
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, EmptyRelation, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Projection, Union,
 };
 use datafusion::physical_expr::create_physical_expr;
 
 use super::ColumnIds;
+use crate::optimize::ExactExpr;
 
 /// A column, and what it is computed from.
 pub type Definition = (Column, Expr);
@@ -51,6 +53,13 @@ pub fn filter(input: LogicalPlan, predicate: Option<Expr>) -> Result<LogicalPlan
         Some(predicate) => Filter::try_new(predicate, Arc::new(input)).map(LogicalPlan::Filter),
         None => Ok(input),
     }
+}
+
+/// Filters by those parts of `predicate` that have not been `applied` beneath.
+pub fn filter_but(input: LogicalPlan, predicate: &Expr, applied: &[Expr]) -> Result<LogicalPlan> {
+    let is_applied =
+        |part: &Expr| applied.iter().any(|it| it == part && ExactExpr::of(it.clone()) == ExactExpr::of(part.clone()));
+    filter(input, conjunction(split_conjunction(predicate).into_iter().filter(|part| !is_applied(part)).cloned()))
 }
 
 /// The optimizer finds the keys in the condition.

@@ -33,7 +33,11 @@ pub struct Footers {
 }
 
 /// Nothing says that a file has been compacted away. Without this, such files would fill the cache.
-const FORGET_AFTER: Duration = Duration::from_mins(20);
+fn idle_time(footer: &Footer) -> Duration {
+    const LEAST_FOR_LARGE_FILE: Duration = Duration::from_mins(20);
+    let by_age = small_files::idle_time(footer.modified_ms);
+    small_files::if_small(footer.size, || by_age).unwrap_or(by_age.max(LEAST_FOR_LARGE_FILE))
+}
 
 /// On a disk, a `chmod` or a new link gives a file another ETag, as an overwrite does. Another engine's Iceberg file is
 /// therefore looked at for each scan, so that such a change fails only the queries that were accepted before it.
@@ -44,8 +48,8 @@ fn may_be_outdated(footer: &Footer) -> bool {
 impl Footers {
     pub fn new(storage: Storage, capacity_bytes: u64) -> Self {
         let weigh = |_: &PinnedFile, footer: &Arc<Footer>| footer.memory_bytes().try_into().unwrap_or(u32::MAX);
-        let cache = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).time_to_idle(FORGET_AFTER);
-        let cache = cache.expire_after(small_files::Expiry(|_, footer: &Arc<Footer>| footer.size)).build();
+        let cache = Cache::builder().max_capacity(capacity_bytes).weigher(weigh);
+        let cache = cache.expire_after(small_files::Expiry(|_, footer: &Arc<Footer>| Some(idle_time(footer)))).build();
         Self { reader: FooterReader::new(storage.clone()), storage, memory: ReadMemory::default(), cache }
     }
 

@@ -44,7 +44,7 @@ pub struct Footer {
     /// The file's size in the store. An Iceberg manifest, and so `file`, may have it wrong.
     pub size: u64,
     /// When the store says that the file was written, in milliseconds since 1970.
-    modified_ms: i64,
+    pub modified_ms: i64,
     /// Present if only its time of writing can show an overwrite.
     pub written: Option<Arc<Written>>,
     /// Stands for these contents of the file in the keys of a cache.

@@ -36,6 +36,12 @@ impl Demand {
         self.readers.iter_mut().for_each(|conditions| conditions.retain(|(position, it)| keeps(*position, it)));
     }
 
+    /// The conditions of its only reader. Once the subplan has applied [`Self::condition`], each of its rows meets them.
+    pub fn of_sole_reader(&self) -> Vec<Expr> {
+        let reader = self.readers.iter().exactly_one().ok();
+        reader.into_iter().flatten().map(|(_, condition)| condition.clone()).collect()
+    }
+
     /// A condition that every wanted row meets, over the subplan's own `columns`.
     ///
     /// It has a part for each column that all readers restrict, so that each can sink as far as its column goes.

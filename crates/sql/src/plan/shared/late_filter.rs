@@ -11,11 +11,14 @@
 //! The reader's expressions then meet hidden rows. So this is done only if none of them can fail, and the partial
 //! totals are of types that cannot overflow. It would be wrong for `sum(cents / parcels)`, which would tell a viewer
 //! that another customer has a shipment without parcels.
+//!
+//! In a query without a barrier, its own `customer = 7` is moved in the same way.
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, ExprSchema, Result};
+use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, Join, JoinType, LogicalPlan, Operator, Projection, TableScan,
@@ -37,6 +40,8 @@ pub struct LateFilter {
     pub plans: Plans,
     /// The stored columns that the filter reads.
     pub columns: Vec<String>,
+    /// Tells the filter from other viewers'.
+    pub filter: String,
     /// Whether the query groups by all of those anyway.
     pub adds_no_key: bool,
 }
@@ -68,32 +73,42 @@ impl Plans {
         let Self { root, mut shared, mut ids } = self;
         let is_read_once = |it: &&SharedPlan| mentions.iter().filter(|id| **id == it.id).count() == 1;
         let barriers = shared.iter().filter(|it| !it.picking_columns.is_empty()).filter(is_read_once).collect_vec();
+        let barriers = shared.iter().any(SharedPlan::is_barrier).then_some(&barriers[..]);
         let mut found = None;
         let root = root.transform_up(|node| {
             let LogicalPlan::Aggregate(aggregate) = &node else { return Ok(Transformed::no(node)) };
-            let Some((plan, rewritten)) = rewrite(aggregate, &barriers, &mut ids) else {
+            let Some((plan, rewritten)) = rewrite(aggregate, barriers, &mut ids) else {
                 return Ok(Transformed::no(node));
             };
             found = Some(rewritten);
             Ok(Transformed::new(plan, true, TreeNodeRecursion::Stop))
         })?;
-        let Some(Rewritten { replaced, barrier, columns, adds_no_key }) = found else { return Ok(None) };
-        shared.retain(|it| it.id != replaced);
+        let Some(Rewritten { replaced, barrier, columns, filter, adds_no_key }) = found else { return Ok(None) };
+        shared.retain(|it| Some(it.id) != replaced);
         shared.push(barrier);
-        Ok(Some(LateFilter { plans: Self { root: prune_columns(root.data)?, shared, ids }, columns, adds_no_key }))
+        Ok(Some(LateFilter {
+            plans: Self { root: prune_columns(root.data)?, shared, ids },
+            columns,
+            filter,
+            adds_no_key,
+        }))
     }
 }
 
+/// Those whose filters may be moved. `None` if the query has no barrier.
+type Barriers<'a> = Option<&'a [&'a SharedPlan]>;
+
 struct Rewritten {
     /// The id of the old barrier.
-    replaced: u32,
+    replaced: Option<u32>,
     barrier: SharedPlan,
     columns: Vec<String>,
+    filter: String,
     adds_no_key: bool,
 }
 
 /// The aggregate's rows, from a new barrier.
-fn rewrite(aggregate: &Aggregate, barriers: &[&SharedPlan], ids: &mut ColumnIds) -> Option<(LogicalPlan, Rewritten)> {
+fn rewrite(aggregate: &Aggregate, barriers: Barriers, ids: &mut ColumnIds) -> Option<(LogicalPlan, Rewritten)> {
     let partials = Partials::of(&aggregate.aggr_expr, aggregate.input.schema())?;
     let Unfiltered { plan, filter, columns, barrier } = unfiltered(&aggregate.input, None, barriers, ids)?;
     let has_subquery = plan.exists(|node| Ok(node.expressions().iter().any(Expr::contains_scalar_subquery))).ok()?;
@@ -124,7 +139,8 @@ fn rewrite(aggregate: &Aggregate, barriers: &[&SharedPlan], ids: &mut ColumnIds)
         let position = columns.iter().position(|(stored, _)| part.try_as_col() == Some(stored));
         Ok(position.map_or(Transformed::no(part), |at| Transformed::yes(Expr::Column(grouped_as[at].clone()))))
     };
-    let picked = build::filter(groups, Some(filter.transform_up(rename).data().ok()?)).ok()?;
+    let picked = build::filter(groups, Some(filter.clone().transform_up(rename).data().ok()?));
+    let picked = picked.and_then(prune_columns).ok()?;
     let names = picked.schema().columns();
     let table = SharedTable { is_barrier: true, is_sealed: true, ..SharedTable::new(picked.clone(), ids).ok()? };
     let (id, scan) = (table.id, scan(table, ids).ok()?);
@@ -134,6 +150,7 @@ fn rewrite(aggregate: &Aggregate, barriers: &[&SharedPlan], ids: &mut ColumnIds)
         replaced: barrier,
         barrier: SharedPlan { is_sealed: true, ..SharedPlan::new(id, picked, scan) },
         columns: columns.into_iter().map(|(stored, _)| stored.name).collect(),
+        filter: filter.to_string(),
         adds_no_key,
     };
     Some((partials.finish(merged, &aggregate.schema)?.ok()?, rewritten))
@@ -146,7 +163,7 @@ struct Unfiltered {
     filter: Expr,
     /// Each column that they read, with the column of `plan` that has its values.
     columns: Vec<(Column, Column)>,
-    barrier: u32,
+    barrier: Option<u32>,
 }
 
 /// `None` unless each operator down to the barrier's scan treats each of its rows by itself. `within` is the barrier
@@ -154,7 +171,7 @@ struct Unfiltered {
 fn unfiltered(
     plan: &LogicalPlan,
     within: Option<&SharedPlan>,
-    barriers: &[&SharedPlan],
+    barriers: Barriers,
     ids: &mut ColumnIds,
 ) -> Option<Unfiltered> {
     match (plan, within) {
@@ -162,11 +179,9 @@ fn unfiltered(
         (LogicalPlan::Filter(it), _) => {
             let input = unfiltered(&it.input, within, barriers, ids)?;
             // A filter directly above a scan repeats those of the scan's conditions that it does not apply exactly.
-            let repeats = within.filter(|_| matches!(*it.input, LogicalPlan::TableScan(_)));
-            let moved = repeats.map(|_| split_conjunction(&input.filter)).unwrap_or_default();
-            let others =
-                conjunction(split_conjunction(&it.predicate).into_iter().filter(|it| !moved.contains(it)).cloned());
-            Some(Unfiltered { plan: build::filter(input.plan, others).ok()?, ..input })
+            let is_on_scan = matches!(*it.input, LogicalPlan::TableScan(_)) && SharedTable::of(&it.input).is_none();
+            let moved = split_conjunction(&input.filter).into_iter().filter(|_| is_on_scan).cloned().collect_vec();
+            Some(Unfiltered { plan: build::filter_but(input.plan, &it.predicate, &moved).ok()?, ..input })
         }
         // The left side is held in memory, where all viewers' rows might not fit.
         (LogicalPlan::Join(join @ Join { join_type: JoinType::Inner, .. }), None) => {
@@ -176,9 +191,8 @@ fn unfiltered(
                 Join::try_new(left, right.plan.into(), on, filter, join_type, join_constraint, null_equality, false);
             Some(Unfiltered { plan: LogicalPlan::Join(join.ok()?), ..right })
         }
-        (LogicalPlan::TableScan(mention), None) => {
-            let table = SharedTable::of_scan(mention)?;
-            let barrier = *barriers.iter().find(|it| it.id == table.id && !it.is_sealed)?;
+        (LogicalPlan::TableScan(mention), None) if let Some(table) = SharedTable::of_scan(mention) => {
+            let barrier = *barriers?.iter().find(|it| it.id == table.id && !it.is_sealed)?;
             let (body, names) =
                 (unfiltered(&barrier.plan, Some(barrier), barriers, ids)?, barrier.plan.schema().columns());
             let rename = |name: Column| {
@@ -188,19 +202,35 @@ fn unfiltered(
             };
             body.project(plan.schema().columns().into_iter().map(rename).collect::<Option<_>>()?, ids)
         }
-        (LogicalPlan::TableScan(scan), Some(barrier))
-            if SharedTable::of_scan(scan).is_none() && scan.fetch.is_none() =>
-        {
-            unfiltered_scan(scan, barrier)
+        (LogicalPlan::TableScan(scan), Some(barrier)) if SharedTable::of_scan(scan).is_none() => {
+            Some(Unfiltered { barrier: Some(barrier.id), ..unfiltered_scan(scan, &barrier.picking_columns)? })
+        }
+        (LogicalPlan::TableScan(scan), None) if barriers.is_none() => {
+            unfiltered_scan(scan, &[most_selective_key(scan)?])
         }
         _ => None,
     }
 }
 
-fn unfiltered_scan(scan: &TableScan, barrier: &SharedPlan) -> Option<Unfiltered> {
+/// Of the columns that the scan requires to equal a constant, the one with most values.
+fn most_selective_key(scan: &TableScan) -> Option<Column> {
+    let (stored, statistics) = (scan.source.schema(), source_as_provider(&scan.source).ok()?.statistics()?);
+    let with_values = |condition: &Expr| {
+        let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return None };
+        let column = right.as_literal().and(left.try_as_col())?;
+        let values = statistics.column_statistics.get(stored.index_of(&column.name).ok()?)?.distinct_count;
+        Some((*values.get_value()?, column.clone()))
+    };
+    scan.filters.iter().flat_map(split_conjunction).filter_map(with_values).max().map(|(_, column)| column)
+}
+
+fn unfiltered_scan(scan: &TableScan, picking_columns: &[Column]) -> Option<Unfiltered> {
+    if scan.fetch.is_some() {
+        return None;
+    }
     let picks = |condition: &Expr| {
         let columns = condition.column_refs();
-        !columns.is_empty() && columns.iter().all(|column| barrier.picking_columns.contains(column))
+        !columns.is_empty() && columns.iter().all(|column| picking_columns.contains(column))
     };
     let (moved, filters): (Vec<_>, Vec<_>) = scan.filters.iter().flat_map(split_conjunction).cloned().partition(picks);
     let filter = conjunction(moved).filter(|it| is_infallible(it) && !it.contains_scalar_subquery())?;
@@ -212,7 +242,7 @@ fn unfiltered_scan(scan: &TableScan, barrier: &SharedPlan) -> Option<Unfiltered>
     let schema = DFSchema::try_from_qualified_schema(scan.table_name.clone(), &stored.project(&read).ok()?).ok()?;
     let scan = TableScan { projection: Some(read), projected_schema: schema.into(), filters, ..scan.clone() };
     let columns = columns.into_iter().map(|column| (column.clone(), column)).collect();
-    Some(Unfiltered { plan: LogicalPlan::TableScan(scan), filter, columns, barrier: barrier.id })
+    Some(Unfiltered { plan: LogicalPlan::TableScan(scan), filter, columns, barrier: None })
 }
 
 impl Unfiltered {

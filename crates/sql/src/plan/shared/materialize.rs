@@ -216,13 +216,14 @@ impl Plans {
         let root = optimize(self.root)?;
         let mut wanted = HashMap::new();
         note_wanted(&root, &mut wanted)?;
-        let mut kept = Vec::new();
+        let (mut kept, mut crossed) = (Vec::new(), HashMap::new());
         for (shared, plan) in optimized.into_iter().rev() {
             let Some(mut demand) = wanted.remove(&shared.id) else { continue };
             let is_sealed = SharedTable::of(&shared.scan)
                 .is_some_and(|table| table.is_barrier && (table.is_sealed || fails_on_hidden_rows(&plan)));
             if shared.is_barrier() {
                 demand.retain(|position, condition| !is_sealed && may_cross(condition, &plan, position));
+                crossed.insert(shared.id, demand.of_sole_reader());
             }
             let picking_columns = if shared.is_barrier() { picking_columns(&plan) } else { Vec::new() };
             let plan = match demand.condition(&shared.plan.schema().columns())? {
@@ -242,7 +243,11 @@ impl Plans {
             });
         }
         kept.reverse();
-        Ok(Self { root, shared: kept, ids: self.ids })
+        let plans = Self { root, shared: kept, ids: self.ids };
+        if crossed.values().all(Vec::is_empty) {
+            return Ok(plans);
+        }
+        plans.rewrite(|plan, _| without_crossed(plan, &crossed))
     }
 
     /// For a rewrite that may materialize parts of the plan that it is given.
@@ -255,6 +260,19 @@ impl Plans {
         let root = rewrite(self.root, &mut Materializer { ids: &mut ids, shared: &mut shared })?;
         Ok(Self { root, shared, ids })
     }
+}
+
+/// Leaves out the conditions that the barriers with these ids have applied. The constant of a sliding window would
+/// otherwise be in the key of each partial result above.
+fn without_crossed(plan: LogicalPlan, crossed: &HashMap<u32, Vec<Expr>>) -> Result<LogicalPlan> {
+    let rewrite = |node: LogicalPlan| {
+        let LogicalPlan::Filter(filter) = &node else { return Ok(Transformed::no(node)) };
+        let Some(applied) = SharedTable::of(&filter.input).and_then(|table| crossed.get(&table.id)) else {
+            return Ok(Transformed::no(node));
+        };
+        build::filter_but(filter.input.as_ref().clone(), &filter.predicate, applied).map(Transformed::yes)
+    };
+    plan.transform_up_with_subqueries(rewrite).data()
 }
 
 fn note_wanted(plan: &LogicalPlan, wanted: &mut HashMap<u32, Demand>) -> Result<()> {

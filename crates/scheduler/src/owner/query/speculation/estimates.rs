@@ -48,11 +48,11 @@ impl StoreRates {
         *counted_until = from + waited;
         let (bytes, seconds) = self.stages.entry(stage).or_default();
         (*bytes, *seconds) = (*bytes + more.store_bytes as f64, *seconds + waited.as_secs_f64());
-        fleet.note_store_wait(
-            worker,
-            Duration::from_secs_f64(more.store_bytes as f64 * self.s_per_byte(stage)),
-            waited,
-        );
+        // A stage that has only waited for what other queries fetch has no rate, beside which that wait could be long.
+        if *bytes > 0.0 {
+            let usual = Duration::from_secs_f64(more.store_bytes as f64 * self.s_per_byte(stage));
+            fleet.note_store_wait(worker, usual, waited);
+        }
     }
 
     fn s_per_byte(&self, stage: StageId) -> f64 {
