@@ -186,3 +186,28 @@ def test_a_view_needs_its_readers_rule(start):
     for user in ("ann", "bob"):
         wait_until(lambda user=user: reused_bytes(user, "allowed"), "reuse beneath the view")
     assert not any(reused_bytes("ann", view) for view in ("other", "around") * 3)
+
+
+@pytest.mark.parametrize("condition", ["contains(current_groups(), region)", "region IS NULL OR owner = current_user"])
+def test_shared_groups_give_what_a_fresh_run_does_as_rows_change(start, tmp_path, condition):
+    viewers = start(FILTERED)
+    groups = "group = [{ name = 'eu', users = ['ann', 'bob'] }, { name = 'us', users = ['bob'] }]"
+    own = rule(f'filter = "{condition}", masks = {{ card = "substr(card, 1, 6)" }}, reuse = true', "fed")
+    (tmp_path / "new.toml").write_text(f"{groups}\nrule = [{own}, {{ allow = ['read'] }}]")
+    (tmp_path / "new.toml").rename(tmp_path / "access.toml")
+    ann, bob = viewers.clients["ann"], viewers.clients["bob"]
+    wait_until(lambda: ann.query("SELECT current_groups()").rows == [(["eu"],)], "the new rules")
+    rows = "SELECT *, ARRAY['eu', 'us', 'asia', NULL][1 + id % 4] region FROM sales"
+    for change in (
+        f"CREATE TABLE w.default.fed AS {rows}",
+        f"INSERT INTO w.default.fed {rows} WHERE id < 100",
+        "DELETE FROM w.default.fed WHERE id % 10 = 1",
+    ):
+        viewers.root.query(change)
+        for sql in (
+            "SELECT region, owner, card, count(*), sum(cents) FROM w.default.fed GROUP BY 1, 2, 3 ORDER BY 1, 2, 3",
+            "SELECT count(region), min(id), avg(cents) FILTER (WHERE depot = 1) FROM w.default.fed WHERE cents < 7",
+            "SELECT count(*), sum(cents) FROM w.default.fed WHERE region = 'asia' AND owner = 'cat'",
+        ):
+            for client in (ann, bob, ann):
+                assert client.query(sql).rows == client.query(sql, reuse=False).rows, (change, sql)
