@@ -22,6 +22,8 @@ struct Cluster {
     /// The next message that each worker expects.
     sequences: Vec<u64>,
     messages: usize,
+    /// Each worker's reports arrive only at every so many ticks.
+    heard_every: u64,
 }
 
 impl Cluster {
@@ -36,8 +38,15 @@ impl Cluster {
         };
         let (scheduler, workers) =
             (Scheduler::new(coordinator(), owner::Settings::default(), now), (0..size).map(start).collect());
-        let mut cluster =
-            Self { now, scheduler, workers, vanished: BTreeSet::new(), sequences: vec![0; size as usize], messages: 0 };
+        let mut cluster = Self {
+            now,
+            scheduler,
+            workers,
+            vanished: BTreeSet::new(),
+            sequences: vec![0; size as usize],
+            messages: 0,
+            heard_every: 1,
+        };
         cluster.run(2000);
         cluster
     }
@@ -61,7 +70,8 @@ impl Cluster {
     }
 
     fn deliver_reports(&mut self) {
-        for index in 0..self.workers.len() {
+        let (tick, heard_every) = (self.now.as_micros() / TICK.as_micros() as u64, self.heard_every);
+        for index in (0..self.workers.len()).filter(|&it| (tick + it as u64).is_multiple_of(heard_every)) {
             for envelope in self.take_reports(index).into_iter().filter(|_| !self.vanished.contains(&index)) {
                 self.messages += 1;
                 self.scheduler.handle_message(self.now, NodeId::new(Role::Worker, index as u64), envelope);
@@ -157,4 +167,22 @@ fn a_worker_does_not_rest_towards_the_owner_of_a_query_that_it_has() {
     (1..=60).for_each(|tick| cluster.workers[7].handle_tick(cluster.now + TICK * tick));
     let is_watched = |it: &&Envelope<_>| matches!(it.message, ToCoordinator::Heartbeat(load) if load.rest.is_none());
     assert_eq!(cluster.take_reports(7).iter().filter(is_watched).count(), 10);
+}
+
+#[test]
+fn a_coordinator_that_hears_everybody_late_stops_suspecting_them_and_notices_a_mass_loss_later_on() {
+    let mut cluster = Cluster::idle(1000);
+    let suspected = |cluster: &Cluster| cluster.scheduler.counters().get(Event::WorkerSuspected);
+    cluster.heard_every = 50;
+    cluster.run(5000);
+    let at_first = suspected(&cluster);
+    cluster.run(20_000);
+    assert_eq!(suspected(&cluster), at_first);
+
+    cluster.heard_every = 1;
+    cluster.run(20_000);
+    cluster.vanished.extend(0..300);
+    cluster.order_all();
+    cluster.run(1200);
+    assert_eq!(cluster.count(NodeState::Suspect), 300);
 }

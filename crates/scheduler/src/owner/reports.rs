@@ -18,8 +18,12 @@ impl Scheduler {
         if let Envelope { session, sequence, message: ToCoordinator::Hello(info) } = envelope {
             return self.greet(WorkerInfo { id: worker, ..info }, Envelope { session, sequence, message: () });
         }
+        let was_overdue = self.shared.fleet.silence(now, worker) >= self.shared.settings.overdue_after();
         match self.shared.fleet.receive(now, worker, envelope) {
             Received::Next(message) => {
+                if was_overdue {
+                    self.shared.fleet.patience.note_false_alarm();
+                }
                 self.revive(worker);
                 self.handle_report(worker, message);
             }
@@ -158,8 +162,11 @@ impl Scheduler {
 
     pub(super) fn check_liveness(&mut self) {
         self.shared.fleet.review_laggards(self.shared.now);
-        let (suspect_after, corroborated_after) =
-            (self.shared.settings.suspect_after, self.shared.settings.corroborated_after());
+        let workers = self.shared.fleet.placement.workers();
+        let patience = self.shared.fleet.patience.factor(self.shared.now, workers);
+        let [suspect_after, corroborated_after] =
+            [self.shared.settings.suspect_after, self.shared.settings.corroborated_after()]
+                .map(|it| it.mul_f64(patience));
         for (worker, silence) in self.shared.fleet.silent(self.shared.now, self.shared.settings.overdue_after()) {
             let is_corroborated = silence >= corroborated_after && self.shared.fleet.is_silent_to_readers(worker);
             if silence >= self.shared.settings.dead_after {

@@ -4,6 +4,7 @@
 //! whatever the worker had.
 
 mod health;
+mod patience;
 mod pulse;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use holdfast_protocol::{
     AttemptId, Envelope, Epoch, Holding, Lane, Load, NodeId, QueryId, Risk, ToCoordinator, ToWorker, WorkerInfo,
 };
 
+use self::patience::Patience;
 use self::pulse::Pulse;
 use super::health::{Health, Medians};
 use super::placement::{Occupancy, Placement};
@@ -69,6 +71,7 @@ pub(super) struct Fleet {
     slow_senders: BTreeSet<NodeId>,
     medians: Medians,
     speeds_reviewed: Time,
+    pub patience: Patience,
     pub placement: Placement,
     pub outbox: Vec<Action>,
 }
@@ -84,6 +87,7 @@ impl Fleet {
             slow_senders: BTreeSet::new(),
             medians: Medians::default(),
             speeds_reviewed: Time::default(),
+            patience: Patience::default(),
             placement: Placement::new(me),
             outbox: Vec::new(),
         }
