@@ -12,6 +12,10 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub const PROBE_EVERY: Duration = Duration::from_millis(150);
+/// Each query that a peer accepts has this weight in the mean of its latencies.
+const LATENCY_WEIGHT: f64 = 0.1;
+/// A latency is forgotten after this time, so that a peer which was avoided is tried again.
+const LATENCY_LASTS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Contacts(Mutex<HashMap<NodeId, Arc<Contact>>>);
@@ -27,6 +31,8 @@ pub struct Contact {
 struct Times {
     answered: Option<Instant>,
     accepted_query: Option<Instant>,
+    /// How long it has lately taken to accept a query. The mean is geometric, so that one large query counts little.
+    latency_s: Option<f64>,
     failed_probe: Option<Instant>,
 }
 
@@ -45,8 +51,15 @@ impl Contact {
         self.times.lock().answered = Some(Instant::now());
     }
 
-    pub fn note_acceptance(&self) {
-        self.times.lock().accepted_query = Some(Instant::now());
+    pub fn note_acceptance(&self, took: Duration) {
+        let (mut times, took_s) = (self.times.lock(), took.as_secs_f64().max(1e-6));
+        let mean_s = times.latency_s.map_or(took_s, |mean_s| mean_s * (took_s / mean_s).powf(LATENCY_WEIGHT));
+        (times.accepted_query, times.latency_s) = (Some(Instant::now()), Some(mean_s));
+    }
+
+    pub fn latency_s(&self) -> Option<f64> {
+        let Times { accepted_query, latency_s, .. } = *self.times.lock();
+        latency_s.filter(|_| accepted_query.is_some_and(|at| at.elapsed() < LATENCY_LASTS))
     }
 
     pub fn has_accepted_within(&self, time: Duration) -> bool {

@@ -21,8 +21,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// A peer that keeps accepting other queries is only busy, and to submit here as well would double the work. It gets
 /// up to so many times as long.
 const PERIODS_FOR_BUSY_PEER: u32 = 4;
-/// A query goes to the peer that its id prefers, unless that has a quarter more unanswered than another, and this many.
-const SLACK: usize = 2;
+/// A query goes to the peer that its id prefers, unless that has a quarter more load than another, and this many queries.
+const SLACK: f64 = 2.0;
 
 /// A peer's answer. A query that has ended already comes with its log, and so with a small result.
 type Reply = (Result<Submitted, QueryError>, Option<Bytes>);
@@ -62,10 +62,11 @@ impl Submissions {
         let membership = &self.node.membership;
         let mut call = Box::pin(async move {
             let (_unanswered, question) = (membership.forwards.begin(peer), (request, self.node.id));
+            let began = Instant::now();
             let asking = membership.call::<Reply>(peer, calls::SUBMIT, &question);
             let (answer, ended_log) = membership.unless_silent(peer, asking).await??;
             if let Ok(Submitted { status, .. }) = &answer {
-                membership.contacts.of(peer).note_acceptance();
+                membership.contacts.of(peer).note_acceptance(began.elapsed());
                 membership.silent.note_answer(&peer);
                 match ended_log {
                     Some(log) => remember_ended_log(&self.node, &log),
@@ -111,11 +112,9 @@ impl Submissions {
         if peers.iter().any(|peer| peer.workers > 0) {
             peers.retain(|peer| peer.workers > 0);
         }
-        // One that has just gone silent answers nothing, and so gets no more long before it is found out.
-        let loads = Vec::from_iter(peers.iter().map(|peer| (peer.id, membership.forwards.count(&peer.id))));
-        let least = loads.iter().map(|(_, load)| *load).min()?;
-        let within_bound = loads.into_iter().filter(|(_, load)| *load <= least + least / 4 + SLACK);
-        within_bound.map(|(peer, _)| peer).max_by_key(|peer| preference(&request.query, *peer))
+        let load = |peer: NodeId| (peer, membership.forwards.count(&peer), membership.contacts.of(peer).latency_s());
+        let loads = Vec::from_iter(peers.iter().map(|peer| load(peer.id)));
+        least_loaded(&loads).max_by_key(|peer| preference(&request.query, *peer))
     }
 
     pub async fn submit_for_peer(self: &Arc<Self>, request: Request, peer: NodeId) -> Reply {
@@ -133,4 +132,24 @@ impl Submissions {
         }
         self.submit_here(request).await
     }
+}
+
+/// Takes each peer's unanswered queries and its latency. Its load is those queries and the new one, weighed by its latency
+/// over the best. So a slow peer gets few queries, and one that has just gone silent gets none long before it is found out.
+fn least_loaded<P: Copy>(peers: &[(P, usize, Option<f64>)]) -> impl Iterator<Item = P> {
+    let best_s = peers.iter().filter_map(|peer| peer.2).fold(f64::INFINITY, f64::min);
+    let load = move |&(_, unanswered, latency_s): &(P, usize, Option<f64>)| {
+        (unanswered + 1) as f64 * latency_s.map_or(1.0, |it| it / best_s)
+    };
+    let least = peers.iter().map(load).fold(f64::INFINITY, f64::min);
+    peers.iter().filter(move |peer| load(peer) <= least * 1.25 + SLACK).map(|peer| peer.0)
+}
+
+#[test]
+fn a_slow_or_silent_peer_is_passed_over_until_the_others_are_as_loaded() {
+    let choices = |peers: &[(char, usize, Option<f64>)]| String::from_iter(least_loaded(peers));
+    assert_eq!(choices(&[('a', 0, Some(0.1)), ('b', 1, Some(0.12)), ('c', 2, None)]), "abc");
+    assert_eq!(choices(&[('a', 10, Some(0.1)), ('b', 10, Some(0.4)), ('c', 20, Some(0.1))]), "a");
+    assert_eq!(choices(&[('a', 40, Some(0.1)), ('b', 10, Some(0.4))]), "ab");
+    assert_eq!(choices(&[]), "");
 }
