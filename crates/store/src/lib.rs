@@ -38,7 +38,6 @@ use exact_keys::ExactKeys;
 pub use hedge::Hedging;
 pub use held::Held;
 use mounted::Mounted;
-pub use refusal::is_lasting_refusal;
 pub use sequence::SequenceNumbers;
 pub use shared_key::shared_key;
 pub use transport::Transport;

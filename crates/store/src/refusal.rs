@@ -55,17 +55,14 @@ pub async fn retry_if_passing(response: HttpResponse) -> Result<HttpResponse, Ht
     Ok(HttpResponse::from_parts(head, body.into()))
 }
 
-/// Whether the text of an error shows a refusal that will last, and that is not about the caller's credentials.
-pub fn is_lasting_refusal(reason: &str) -> bool {
-    code(reason).is_some_and(|code| {
-        code.contains("InvalidObjectState")
-            || reason.contains("400 Bad Request") && !OF_ONE_ATTEMPT.iter().any(|it| code.contains(it))
-    })
+fn is_lasting(reason: &str) -> bool {
+    let is_lasting = |code: &str| !OF_ONE_ATTEMPT.iter().any(|it| code.contains(it));
+    reason.contains("400 Bad Request") && code(reason).is_some_and(is_lasting)
 }
 
 pub fn deny_if_lasting(error: Error) -> Error {
     match error {
-        Error::Generic { source, .. } if is_lasting_refusal(&source.to_string()) => {
+        Error::Generic { source, .. } if is_lasting(&source.to_string()) => {
             Error::PermissionDenied { path: "(see its URL)".into(), source }
         }
         error => error,

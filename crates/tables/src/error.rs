@@ -5,16 +5,21 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use datafusion::error::DataFusionError;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_store::is_lasting_refusal;
 
 pub type Result<T, E = QueryError> = std::result::Result<T, E>;
 
 /// What a decoder gives to `decoding`, which adds the file's name to the reason.
 pub type Parsed<T> = Result<T, Box<dyn std::error::Error>>;
 
-/// How S3 and Google, Azure, and a disk refuse a caller whom they know.
-const DENIALS_OF_ONE_PLACE: [&str; 4] =
-    ["AccessDenied", "AllAccessDisabled", "AuthorizationPermissionMismatch", "os error"];
+/// How S3 and Google, Azure, and a disk refuse a caller whom they know, and how S3 refuses an object to all.
+const DENIALS_OF_ONE_PLACE: [&str; 6] = [
+    "AccessDenied",
+    "AllAccessDisabled",
+    "AuthorizationPermissionMismatch",
+    "os error",
+    "<Code>KMS.",
+    "InvalidObjectState",
+];
 
 pub fn corrupt(file: impl Display, reason: impl Display) -> QueryError {
     QueryError::new(ErrorCode::CorruptFile, format!("cannot read {file}: {reason}"))
@@ -54,8 +59,7 @@ pub fn from_store(address: impl Display, error: object_store::Error) -> QueryErr
                 ErrorCode::PermissionDenied,
                 format!("the store refuses access to {address}: {reason}"),
             );
-            let is_of_place = is_lasting_refusal(&reason) || DENIALS_OF_ONE_PLACE.iter().any(|it| reason.contains(it));
-            if is_of_place { denial } else { denial.of_credentials() }
+            if DENIALS_OF_ONE_PLACE.iter().any(|it| reason.contains(it)) { denial } else { denial.of_credentials() }
         }
         InvalidPath { .. } => corrupt(address, error),
         _ => QueryError::new(ErrorCode::StoreUnavailable, format!("cannot reach {address}: {reason}")),
