@@ -30,6 +30,9 @@ These are the writes in an hour of the unit tests' workers:
 
 A write of the exact figure every 10 s would be 250 a second at all times.
 
+In real time, on a real autoscaler and a loaded machine, a busy worker's cost fell to 0 within 14 s of a cancel.
+The pool went from two workers to none 105 s after that cancel, of which 31 s passed before the metric was 0.
+
 ## Returning to spot
 | option | |
 |---|---|

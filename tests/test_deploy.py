@@ -120,6 +120,11 @@ def test_the_dashboard_has_sound_queries_of_metrics_that_exist(new_cluster, tpch
     assert missing() == []
 
 
+def test_coordinators_expect_more_workers_only_if_a_pool_autoscales():
+    assert "--max-workers" not in helm("template", "sql", values={})
+    assert helm("template", "sql", values={"workers": {"pools": POOLS}}).count("--max-workers=101") == 2
+
+
 def test_a_coordinator_is_told_the_memory_of_its_pod():
     assert helm("template", "sql", values={"coordinators": {"memoryGiB": 1.5}}).count("--memory=1536MiB") == 2
 

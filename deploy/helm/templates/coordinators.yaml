@@ -7,13 +7,16 @@
 {{- if get $.Values $name }}{{ $shared = set $shared $name (printf "/etc/holdfast/rules/%s.toml" $name) }}{{ end }}
 {{- end }}
 {{- $most := 0 }}
+{{- $autoscales := false }}
 {{- range $overrides := .Values.workers.pools }}
 {{- if not (kindIs "invalid" $overrides) }}
 {{- $pool := mergeOverwrite (deepCopy $.Values.workers.defaults) $overrides }}
 {{- $most = add $most (max $pool.replicas $pool.maxReplicas) }}
+{{- $autoscales = or $autoscales (gt (int $pool.maxReplicas) (int $pool.replicas)) }}
 {{- end }}
 {{- end }}
-{{- $shared = set $shared "max-workers" (toString $most) }}
+{{- /* It also makes coordinators pack light load on few workers, which would only cost a fixed fleet its caches. */}}
+{{- if $autoscales }}{{ $shared = set $shared "max-workers" (toString $most) }}{{ end }}
 {{- range $isStable := list true false }}
 {{- $component := $isStable | ternary "stable-coordinator" "coordinator" }}
 {{- $labels := include "holdfast.labels" (list $ $component) }}
