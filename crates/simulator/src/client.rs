@@ -13,7 +13,6 @@ use crate::check::{self, pages::Page};
 use crate::model::catalog::Catalog;
 use crate::model::data::Executions;
 use crate::model::planner::Shape;
-use crate::model::store::Prefix;
 use crate::node::coordinator;
 use crate::node::reader::Copies;
 use crate::world::{self, QueryIndex, World};
@@ -61,7 +60,6 @@ pub struct Query {
     /// When the ledger took its ending.
     pub concluded: Option<Time>,
     pub history: History,
-    pub prefix: Prefix,
     pub(crate) catalog: Catalog,
     pub owner_troubled: Option<Time>,
     pub takeovers: Vec<Takeover>,
@@ -128,7 +126,6 @@ impl World {
             launches: BTreeMap::new(),
             concluded: None,
             history: History::default(),
-            prefix: Prefix::new(&self.settings),
             catalog: Catalog::default(),
             owner_troubled: None,
             takeovers: Vec::new(),

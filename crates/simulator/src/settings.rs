@@ -54,7 +54,9 @@ pub struct Settings {
     pub store_delay: Duration,
     /// For the whole fleet.
     pub store_bytes_per_s: f64,
-    /// For the saved outputs of one query, which share a prefix.
+    /// Over how many partitions of the store's keys the saved outputs of queries are spread. Each query's are in one.
+    pub store_partitions: usize,
+    /// For each partition.
     pub store_gets_per_s: f64,
     pub store_puts_per_s: f64,
     /// From SQL to the first stages.
@@ -108,6 +110,7 @@ impl Default for Settings {
             ledger_delay: Duration::from_millis(4),
             store_delay: Duration::from_millis(25),
             store_bytes_per_s: 400e9,
+            store_partitions: usize::MAX,
             store_gets_per_s: 5500.0,
             store_puts_per_s: 3500.0,
             planning: Duration::from_millis(15),

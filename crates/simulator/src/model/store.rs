@@ -9,6 +9,7 @@ use super::data::Execution;
 use super::pipe::Pipe;
 use crate::Settings;
 use crate::random::{Random, mix};
+use crate::world::QueryIndex;
 
 const SCAN_REQUEST_BYTES: u64 = 8 << 20;
 /// Makes the 99th percentile of the delay eight times its median.
@@ -37,17 +38,11 @@ impl Usage {
     }
 }
 
-/// The request allowance of one query's folder.
+/// The request allowance of one range of keys.
 #[derive(Debug)]
-pub struct Prefix {
+struct Partition {
     gets: Pipe,
     puts: Pipe,
-}
-
-impl Prefix {
-    pub fn new(settings: &Settings) -> Self {
-        Self { gets: Pipe::new(settings.store_gets_per_s), puts: Pipe::new(settings.store_puts_per_s) }
-    }
 }
 
 /// Trouble with reads of saved outputs, which a probe does not meet.
@@ -64,6 +59,10 @@ pub enum Strain {
 pub struct Store {
     delay: Duration,
     bytes: Pipe,
+    /// Those that have been used. A query's outputs are in the one of its number, modulo `most_partitions`.
+    partitions: Vec<Partition>,
+    most_partitions: usize,
+    gets_and_puts_per_s: (f64, f64),
     pub down_until: Time,
     pub slow_until: Time,
     pub strain: Option<(Strain, Range<Time>)>,
@@ -79,6 +78,9 @@ impl Store {
         Self {
             delay: settings.store_delay,
             bytes: Pipe::new(settings.store_bytes_per_s),
+            partitions: Vec::new(),
+            most_partitions: settings.store_partitions.max(1),
+            gets_and_puts_per_s: (settings.store_gets_per_s, settings.store_puts_per_s),
             down_until: Time::default(),
             slow_until: Time::default(),
             strain: None,
@@ -130,27 +132,34 @@ impl Store {
     }
 
     /// The requests are made `at_once` at a time.
-    pub fn get(&mut self, now: Time, random: &mut Random, prefix: &mut Prefix, gets: Gets) -> Time {
+    pub fn get(&mut self, now: Time, random: &mut Random, query: QueryIndex, gets: Gets) -> Time {
         self.usage.gets += gets.requests;
         self.usage.got_bytes += gets.bytes;
         let mean_delay = self.delay.mul_f64((DELAY_SPREAD * DELAY_SPREAD / 2.0).exp());
         let in_turn = now + self.delay(now, random) + mean_delay * (gets.requests.div_ceil(gets.at_once) - 1) as u32;
-        in_turn.max(prefix.gets.pass(now, gets.requests)).max(self.bytes.pass(now, gets.bytes))
+        in_turn.max(self.partition(query).gets.pass(now, gets.requests)).max(self.bytes.pass(now, gets.bytes))
     }
 
     pub fn put(
         &mut self,
         now: Time,
         random: &mut Random,
-        prefix: &mut Prefix,
+        query: QueryIndex,
         Put { bytes, left, part_bytes }: Put,
     ) -> Time {
         // An upload in parts has to be opened and closed.
         let (requests, rounds) = if bytes > part_bytes { (bytes.div_ceil(part_bytes) + 2, 3) } else { (1, 1) };
         self.usage.puts += requests;
         self.usage.put_bytes += bytes;
-        let through = prefix.puts.pass(now, requests).max(self.bytes.pass(now, left));
+        let through = self.partition(query).puts.pass(now, requests).max(self.bytes.pass(now, left));
         (0..rounds).fold(through, |at, _| at + self.delay(now, random))
+    }
+
+    fn partition(&mut self, query: QueryIndex) -> &mut Partition {
+        let (index, (gets, puts)) = (query.0 % self.most_partitions, self.gets_and_puts_per_s);
+        let count = self.partitions.len().max(index + 1);
+        self.partitions.resize_with(count, || Partition { gets: Pipe::new(gets), puts: Pipe::new(puts) });
+        &mut self.partitions[index]
     }
 
     pub fn delay(&self, now: Time, random: &mut Random) -> Duration {
@@ -171,4 +180,22 @@ pub struct Put {
     /// Those that have yet to be carried.
     pub left: u64,
     pub part_bytes: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::Stream;
+
+    #[test]
+    fn queries_in_one_partition_share_its_allowance() {
+        for (store_partitions, seconds) in [(1, 40), (2, 20), (usize::MAX, 10)] {
+            let settings = Settings { store_partitions, store_delay: Duration::ZERO, ..Settings::default() };
+            let (mut store, mut random, start) =
+                (Store::new(&settings), Random::new(0, Stream::Timing), Time::default());
+            let gets = Gets { requests: 55_000, bytes: 0, at_once: 64 };
+            let last = (0..4).map(|query| store.get(start, &mut random, QueryIndex(query), gets)).max().unwrap();
+            assert_eq!((last - start).as_secs_f64().round() as u32, seconds);
+        }
+    }
 }

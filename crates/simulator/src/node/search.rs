@@ -52,7 +52,7 @@ impl World {
 
     fn answer_search(&mut self, index: usize, query: QueryIndex, gets: Gets, answer: Event) {
         let (at, answer) = match self.store.down_until <= self.now && !self.is_cut_off(index) {
-            true => (self.store.get(self.now, &mut self.random, &mut self.queries[query].prefix, gets), answer),
+            true => (self.store.get(self.now, &mut self.random, query, gets), answer),
             false => (self.now + self.random.seconds(0.01..20.0), Event::SearchFailed(query)),
         };
         self.queries[query].searches.push(self.now..at);

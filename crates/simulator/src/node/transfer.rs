@@ -63,10 +63,9 @@ impl World {
     }
 
     fn end_upload(&mut self, index: usize, query: QueryIndex, outputs: Vec<AttemptId>, bytes: u64, left: u64) {
-        let (sent, state) = (self.workers[index].host.upload(self.now, left), &mut self.queries[query]);
+        let sent = self.workers[index].host.upload(self.now, left);
         let part_bytes = holdfast_scheduler::upload_part_bytes(self.settings.memory_bytes());
-        let stored =
-            self.store.put(self.now, &mut self.random, &mut state.prefix, Put { bytes, left, part_bytes }).max(sent);
+        let stored = self.store.put(self.now, &mut self.random, query, Put { bytes, left, part_bytes }).max(sent);
         let succeeded = self.reaches_store(index);
         let at = if succeeded { stored } else { self.now + self.random.seconds(0.01..20.0) };
         self.tell_worker(index, at, Event::Uploaded { query, outputs, succeeded });
@@ -114,12 +113,11 @@ impl World {
     }
 
     fn end_download(&mut self, index: usize, query: QueryIndex, saves: &[Save], bytes: u64) {
-        let (reachable, state) = (self.reaches_store(index), &mut self.queries[query]);
+        let (reachable, state) = (self.reaches_store(index), &self.queries[query]);
         let first = state.executions.get(saves[0].id).expect("only what has run is restored");
         let turn = self.store.turn_of(self.now, first, 1, RESTORE_PATIENCE);
         let received = self.workers[index].host.download(self.now, bytes);
-        let got =
-            self.store.get(self.now, &mut self.random, &mut state.prefix, Gets { requests: 2, bytes, at_once: 1 });
+        let got = self.store.get(self.now, &mut self.random, query, Gets { requests: 2, bytes, at_once: 1 });
         let answered = turn.map(|turn| got.max(received) + (turn - self.now));
         for &save in saves {
             let is_spoiled = self.queries[query].executions.get(save.id).is_some_and(|it| it.spoiled);

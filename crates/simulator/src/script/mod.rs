@@ -267,6 +267,7 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("network-delay", &mut settings.network_delay)?;
     line.update("ledger-delay", &mut settings.ledger_delay)?;
     line.update("store-delay", &mut settings.store_delay)?;
+    line.update("store-partitions", &mut settings.store_partitions)?;
     line.update("store-gets", &mut settings.store_gets_per_s)?;
     line.update("quiet-tick", &mut settings.quiet_tick)?;
     line.update("check-invariants", &mut settings.check_invariants)?;

@@ -80,7 +80,7 @@ impl World {
         let fit = (REQUEST_BYTES * haul.store_requests / 2).checked_div(haul.store_bytes).unwrap_or(0);
         let at_once = fit.clamp(*STORE_REQUESTS.start(), *STORE_REQUESTS.end()).min(store_window);
         let gets = Gets { requests: haul.store_requests, bytes: haul.store_bytes, at_once };
-        self.store.get(self.now, &mut self.random, &mut self.queries[query].prefix, gets).max(from_peers)
+        self.store.get(self.now, &mut self.random, query, gets).max(from_peers)
     }
 
     pub(super) fn report_reading(&mut self, worker: usize, (query, attempt): RunId, run: &mut Run, blocked: bool) {
