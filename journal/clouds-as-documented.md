@@ -22,3 +22,15 @@ Holdfast had never met a cloud, and its mocks knew only the happy path. Read aga
 - **A 400 is final unless its code is known to pass.** A list of lasting codes would hold a query for five minutes on each code that it lacks. A 400 without S3's own code may be a gateway's, and stays an outage.
 - **The region is followed in the transport**, by signing the request again. A client for each region would have needed a retry around every operation, streams included.
 - **Express One Zone is chosen by the bucket's name**, as AWS's own clients do. `object_store` asks Amazon for the session even if an endpoint is set, so the transport redirects that too.
+
+## The layout of keys was left as it is
+S3 allows 3,500 writes and 5,500 reads a second to a partition of keys, and splits partitions only gradually. Our ids begin with the time, so running queries are neighbours
+and may all be in one. The simulator gives each query its own by default, and `store-partitions=1` is the other extreme. This is the first minute of `day.txt`, with 2,500 workers, harsh churn and one seed:
+
+| partitions | dashboards' p95 | ad hoc p95 | writes | reads |
+|---|---|---|---|---|
+| One for each query, on the build before | 0.56 s | 20.7 s | 27,406 | 2,170 |
+| One for all | 0.52 s | 20.7 s | 27,680 | 2,068 |
+
+That is an eighth of one partition's writes. A whole hour, in which long queries pile up, and the loss of a pool were not run, and may well need more.
+A hash in front of each query's folder would spread the load. But the previous release must find pages in a shared store, and its collector would not know the new folders.
