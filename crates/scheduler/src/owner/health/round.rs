@@ -6,6 +6,7 @@ use std::time::Duration;
 use holdfast_protocol::{Examination, Findings, NodeId, ToWorker};
 
 use super::record::{Sample, SpeedCheck};
+use super::slowness::needs_comparison;
 use crate::Time;
 use crate::owner::fleet::Fleet;
 
@@ -30,6 +31,8 @@ pub struct Round {
     pub panel: BTreeSet<NodeId>,
     awaited: BTreeSet<NodeId>,
     pub findings: BTreeMap<NodeId, Findings>,
+    /// The workers whose cores are not probed since their work has shown them to be well, with the CPU percent that it got.
+    shown_by_work: BTreeMap<NodeId, u8>,
     tries_peers: bool,
     pub compares_speed: bool,
     pub samples: Vec<Sample>,
@@ -56,10 +59,16 @@ impl Round {
         let peers: Vec<_> = awaited.iter().filter(|_| tries_peers).filter_map(with_url).collect();
         let partners: Vec<_> = panel.iter().filter_map(with_url).collect();
         let samples = choose_samples(fleet, &awaited);
+        let mut shown_by_work = BTreeMap::new();
         for (turn, &worker) in awaited.iter().enumerate() {
+            let lacks_cpu = fleet.lacks_cpu(worker);
             let health = fleet.health_mut(worker).expect("it can be examined");
             let check = health.begin_examination(now);
             let check = if compares_speed { SpeedCheck::Compared } else { check };
+            // Most doubts are about a link, and the probe of the cores costs more CPU time than most queries do.
+            let is_first_doubt = check == SpeedCheck::Alone && health.slow.is_none() && health.strikes == 0;
+            let shown = health.gauges.cpu_percent().filter(|it| is_first_doubt && !lacks_cpu && !needs_comparison(*it));
+            shown_by_work.extend(shown.map(|percent| (worker, percent)));
             let failed_sample = health.samples.front_mut().and_then(|own| {
                 let at = samples.iter().position(|it| it.splits == own.splits)?;
                 own.tried = now;
@@ -75,7 +84,7 @@ impl Round {
             let examination = Examination {
                 round: number,
                 peers: peers.iter().filter(|(peer, _)| *peer != worker).cloned().collect(),
-                speed: check != SpeedCheck::None,
+                speed: check != SpeedCheck::None && shown.is_none(),
                 link_partners,
                 samples: samples.iter().map(|sample| sample.splits.clone()).collect(),
                 suspected: health.strikes > 0,
@@ -84,11 +93,22 @@ impl Round {
             fleet.send(worker, ToWorker::Examine(examination));
         }
         let (panel, findings) = (panel.into_iter().collect(), BTreeMap::new());
-        Some(Self { began: now, doubted, panel, awaited, findings, tries_peers, compares_speed, samples })
+        Some(Self {
+            began: now,
+            doubted,
+            panel,
+            awaited,
+            findings,
+            shown_by_work,
+            tries_peers,
+            compares_speed,
+            samples,
+        })
     }
 
     /// A probe of a link gets only what the worker's other traffic leaves, so that is added to it.
     pub fn note_findings(&mut self, fleet: &Fleet, worker: NodeId, mut findings: Findings) {
+        findings.speed_percent = findings.speed_percent.or(self.shown_by_work.get(&worker).copied());
         if let Some(link) = &mut findings.link {
             let (traffic, store) = (fleet.health(worker).gauges.traffic(), fleet.store_bytes_per_s(worker));
             link.sending += traffic.sending + store;
