@@ -79,8 +79,9 @@ fn bits_at(bits: &BooleanBuffer, positions: &[u32]) -> BooleanBuffer {
     }
 }
 
+/// A bit for each number, which says whether it passes the test.
 #[inline(always)]
-fn bits_where(positions: &[u32], test: impl Fn(u32) -> bool) -> BooleanBuffer {
+pub fn bits_where(positions: &[u32], test: impl Fn(u32) -> bool) -> BooleanBuffer {
     #[inline(always)]
     fn word(positions: &[u32], test: &impl Fn(u32) -> bool) -> u64 {
         let mut word = 0;

@@ -15,6 +15,7 @@ mod gather;
 mod narrow;
 mod own_texts;
 mod per_dictionary;
+mod scatter;
 #[cfg(test)]
 mod tests;
 
@@ -25,10 +26,11 @@ use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use arrow::error::ArrowError;
 
 pub use coded::{Coded, Selection, coded};
-pub use gather::{copy, gather, gather_plain, nulls_of, to_bits};
+pub use gather::{bits_where, copy, gather, gather_plain, nulls_of, to_bits};
 pub use narrow::{narrow_type, narrowed};
 pub use own_texts::own_texts;
 pub use per_dictionary::PerDictionary;
+pub use scatter::scatter;
 
 pub fn is_encoded(column: &ArrayRef) -> bool {
     matches!(column.data_type(), DataType::Decimal64(..)) || Coded::of(column).is_some()

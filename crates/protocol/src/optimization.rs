@@ -41,6 +41,7 @@ optimizations! {
     // Rewrites of the logical plan, which count with the query's first stage.
     JoinReordering = "join_reordering",
     EagerAggregation = "eager_aggregation",
+    LabelsLast = "labels_last",
     MetadataAggregate = "metadata_aggregate",
     TopNThreshold = "top_n_threshold",
     TopNSemiJoin = "top_n_semi_join",
@@ -48,6 +49,7 @@ optimizations! {
     JoinOnAlternatives = "join_on_alternatives",
     LargeWindowTotal = "large_window_total",
     LargeOrderedWindow = "large_ordered_window",
+    RepeatedJoin = "repeated_join",
     LargeDistinct = "large_distinct",
     StackedDistinct = "stacked_distinct",
     CompactCountDistinct = "compact_count_distinct",
@@ -80,14 +82,17 @@ optimizations! {
     DictionaryExpression = "dictionary_expression",
     DictionaryProbe = "dictionary_probe",
     DictionaryGroups = "dictionary_groups",
+    CombinedCodes = "combined_codes",
     DictionaryHash = "dictionary_hash",
     FunctionPerDay = "function_per_day",
     CaseByBuffer = "case_by_buffer",
     NarrowArithmetic = "narrow_arithmetic",
+    NarrowTotals = "narrow_totals",
     DenseGroups = "dense_groups",
     SmallRangeGroups = "small_range_groups",
     PartialAggregateFlush = "partial_aggregate_flush",
     PartialAggregateBypass = "partial_aggregate_bypass",
+    SortInPieces = "sort_in_pieces",
 
     // In a scan.
     SummaryRows = "summary_rows",

@@ -54,6 +54,7 @@ pub use crate::idle_cores::{IdleCores, SpareWork};
 pub use crate::read_ahead::{ExpectedScan, ReadAhead};
 use crate::skipping::indexes::IndexCache;
 pub use crate::split_reader::SplitReader;
+pub use crate::vector::append_set_bits;
 use holdfast_plan::scan::{ScanSpec, TableScanExec};
 use holdfast_plan::split::Split;
 use holdfast_store::gate::Gate;

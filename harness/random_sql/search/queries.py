@@ -13,7 +13,7 @@ from .tables import COLD_COPIES, Schema
 SHAPES = [
     *("lookup", "chart", "top_rows", "ranking", "large_join", "top_rows", "window", "headline", "recursion"),
     *("top_rows", "refresh", "uniques", "top_rows", "preview", "subquery", "top_rows", "wide_rows", "odd_join"),
-    *("top_rows", "first_of_each", "comparison", "top_rows", "recursion", "top_rows", "rare"),
+    *("top_rows", "first_of_each", "comparison", "top_rows", "recursion", "top_rows", "rare", "by_product"),
 ]
 # What `sales` can be joined to, and by which column.
 JOINS = [
@@ -138,6 +138,21 @@ class _Shapes(Expressions):
                 keys, [Column(f"sum({self.number(columns, 0).sql})", NUMBERS)], source, are_few=False
             )
         return self.grouped_by([Column(key, TEXTS)], self.measures(columns), source, are_few=False)
+
+    def by_product(self) -> str:
+        """Reports by what describes a product: for each day, or with distinct counts."""
+        source, columns = self.sales("sales")
+        own = self.columns_of("products", "products")
+        # Successors repeat, so some sales meet several products.
+        kind, key = self.in_turn(("JOIN", "product_id"), ("JOIN", "successor"), (self.pick(*KINDS), "product_id"))
+        source += f" {kind} products ON s.product_id = products.{key}"
+        if self.turn % 2:
+            counts = [Column(f"count(DISTINCT s.{name})", NUMBERS) for name in ("customer_id", "order_id")]
+            keys = named(own, "category") + named(columns, "status")
+            return self.grouped_by(keys, [*counts, self.measure(columns + own)], source, are_few=False)
+        keys = named(own, "title", "brand", "category") + named(columns, "day")
+        self.rng.shuffle(keys)
+        return self.grouped_by(keys, self.measures(columns + own), source, are_few=False)
 
     def top_rows(self) -> str:
         """A table of a few columns, sorted by a calculated field and then by others."""

@@ -10,23 +10,24 @@ mod narrow;
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, RecordBatch};
+use datafusion::arrow::array::{Array, ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
 use datafusion::common::cast::as_boolean_array;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::TaskContext;
+use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{StreamExt, TryStreamExt, future};
-use holdfast_columns::{Selection, encoded_batch, plain, plain_batch};
-use holdfast_plan::template::Exec;
+use holdfast_columns::{Selection, coded, encoded_batch, plain, plain_batch};
+use holdfast_plan::template::{Exec, Expr};
 use holdfast_protocol::Optimization;
 use holdfast_scan::ScanExec;
 
 pub use self::expressions::Expressions;
 pub use self::hashing::HashedTexts;
-use crate::batches::Batches;
+use crate::batches::{Batches, set_rows};
 use crate::hash_join::ProbeExec;
 use crate::stand_in::{self, StandIn};
 use crate::union::ConcatExec;
@@ -76,13 +77,22 @@ pub fn decoded(input: Exec) -> Exec {
 }
 
 fn project(projection: &ProjectionExec, context: Arc<TaskContext>) -> Result<Batches> {
-    let (input, count) = (projection.input(), projection.expr().len());
-    let exprs = projection.expr().iter().map(|column| Arc::clone(&column.expr)).collect();
+    let (input, exprs) = (projection.input(), Vec::from_iter(projection.expr().iter().map(|it| Arc::clone(&it.expr))));
+    // A constant text, as names a branch of a union, is a dictionary of one value.
+    let text = |expr: &Expr| match expr.downcast_ref::<Literal>()?.value() {
+        text @ ScalarValue::Utf8View(_) => text.to_array().ok(),
+        _ => None,
+    };
+    let texts = Vec::from_iter(exprs.iter().map(text));
     let mut expressions = Expressions::new(exprs, input.schema(), &context);
     let project = move |batch: Result<RecordBatch>| {
         let batch = batch?;
         let mut values = expressions.over(&batch)?;
-        Ok(encoded_batch((0..count).map(|expr| values.of(expr)).collect::<Result<_>>()?, batch.num_rows())?)
+        let column = |(expr, text): (usize, &Option<ArrayRef>)| match text {
+            Some(text) => Ok(coded(vec![0; batch.num_rows()].into(), Arc::clone(text))),
+            None => values.of(expr),
+        };
+        Ok(encoded_batch(texts.iter().enumerate().map(column).collect::<Result<_>>()?, batch.num_rows())?)
     };
     Ok(execute(input, context, Form::Encoded)?.map(project).boxed())
 }
@@ -100,9 +110,7 @@ fn select(filter: &FilterExec, context: Arc<TaskContext>) -> Result<Batches> {
         if count == batch.num_rows() {
             return Ok(batch);
         }
-        let mut rows = Vec::with_capacity(count);
-        rows.extend(passed.set_indices_u32());
-        let mut selection = Selection::new(rows.into());
+        let mut selection = Selection::new(set_rows(&passed).into());
         Ok(encoded_batch(batch.columns().iter().map(|column| selection.of(column)).collect(), count)?)
     };
     let batches = execute(input, context, Form::Encoded)?.map(select);

@@ -10,7 +10,7 @@ use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{JoinType, Result};
 use datafusion::execution::TaskContext;
-use holdfast_columns::{Coded, PerDictionary, Selection, encoded_batch, plain};
+use holdfast_columns::{Coded, PerDictionary, Selection, bits_where, encoded_batch, plain, to_bits};
 use holdfast_interrupt::processor::PREFETCH_ROWS;
 use holdfast_plan::template::Expr;
 use holdfast_protocol::Optimization;
@@ -18,6 +18,7 @@ use holdfast_protocol::Optimization;
 use super::keys::{are_equal, key_columns};
 use super::table::{END, Link, Table};
 use super::unmatched::Unmatched;
+use crate::batches::set_rows;
 use crate::encoded::Expressions;
 
 /// How many pairs are made at a time. One row may match millions.
@@ -82,16 +83,20 @@ impl Alone {
         }
     }
 
-    fn flags(self, rows: usize) -> Vec<bool> {
-        vec![false; if self == Self::None { 0 } else { rows }]
+    /// A byte for each row, which becomes 1 once it has a match.
+    fn flags(self, rows: usize) -> Vec<u8> {
+        vec![0; if self == Self::None { 0 } else { rows }]
     }
 
     /// The rows from `start` on that come out, and their marks.
-    fn pick(self, matched: &[bool], start: usize) -> (UInt32Array, BooleanArray) {
-        let wanted = |row: &usize| self == Self::All || matched[*row] == (self == Self::Matched);
-        let rows = (0..matched.len()).filter(wanted).map(|row| (start + row) as u32);
-        let marks = if self == Self::All { matched } else { &[] };
-        (UInt32Array::from_iter_values(rows), BooleanArray::new(BooleanBuffer::from(marks), None))
+    fn pick(self, matched: &[u8], start: usize) -> (UInt32Array, BooleanArray) {
+        let marks = BooleanBuffer::new(Vec::from_iter(to_bits(matched)).into(), 0, matched.len());
+        let rows = match self {
+            Self::All => Vec::from_iter(0..matched.len() as u32),
+            Self::Matched => set_rows(&marks),
+            Self::Unmatched | Self::None => set_rows(&!&marks),
+        };
+        (Vec::from_iter(rows.into_iter().map(|row| row + start as u32)).into(), BooleanArray::new(marks, None))
     }
 }
 
@@ -106,7 +111,7 @@ pub struct Prober {
     spec: Arc<Spec>,
     table: Arc<Table>,
     /// Empty unless the join's type needs it, as is `probe_matched`.
-    table_matched: Vec<bool>,
+    table_matched: Vec<u8>,
     table_rows_finished: usize,
     batch: Option<RecordBatch>,
     /// The batch's key columns, if pairs have to be compared.
@@ -114,15 +119,16 @@ pub struct Prober {
     /// For coded keys, the first row of the table that may match each value.
     links_of_values: PerDictionary<Vec<Link>>,
     condition: Option<Expressions>,
-    probe_matched: Vec<bool>,
-    /// For each row of the batch, the next row of the table to pair it with.
+    probe_matched: Vec<u8>,
+    /// The rows of the batch that may have a match, and for each of those the next row of the table to pair it with.
+    rows: Vec<u32>,
     links: Vec<Link>,
     /// How many pairs a row of the batch may have in this pass over it. If one match is enough, the first pass tries one
     /// pair, and later passes more for the rows that still have no match. Otherwise there is only one pass.
     pairs_per_row: usize,
     unmatched: Unmatched,
-    /// The rows before this one have no more pairs in this pass.
-    row: usize,
+    /// So many of `rows` have no more pairs in this pass.
+    done: usize,
 }
 
 impl Prober {
@@ -141,10 +147,11 @@ impl Prober {
             links_of_values: PerDictionary::default(),
             condition,
             probe_matched: vec![],
+            rows: vec![],
             links: vec![],
             pairs_per_row: 0,
             unmatched: Unmatched::default(),
-            row: 0,
+            done: 0,
         }
     }
 
@@ -158,9 +165,12 @@ impl Prober {
         if links.is_none() || !self.table.is_exact() {
             self.keys = key_columns(keys())?;
         }
-        self.links = links.map_or_else(|| self.table.find(&self.keys, batch.num_rows()), Ok)?;
+        let links = links.map_or_else(|| self.table.find(&self.keys, batch.num_rows()), Ok)?;
+        self.rows = set_rows(&bits_where(&links, |link| link != END));
+        let are_all_linked = self.rows.len() == links.len();
+        self.links = if are_all_linked { links } else { self.rows.iter().map(|row| links[*row as usize]).collect() };
         self.probe_matched = Alone::of_left(self.spec.join_type.swap()).flags(batch.num_rows());
-        (self.row, self.batch) = (0, Some(batch));
+        (self.done, self.batch) = (0, Some(batch));
         self.pairs_per_row = if self.spec.tests_probe_rows() { 1 } else { BATCH_PAIRS };
         Ok(())
     }
@@ -185,7 +195,7 @@ impl Prober {
 
     /// Does a bounded amount of work on the batch.
     pub fn step(&mut self) -> Result<Option<RecordBatch>> {
-        if self.row == self.links.len() {
+        if self.done == self.links.len() {
             let (rows, marks) = Alone::of_left(self.spec.join_type.swap()).pick(&self.probe_matched, 0);
             let alone = self.output(&Picked { table: None, probe: Some(rows), marks: Some(marks) });
             self.batch = None;
@@ -196,7 +206,7 @@ impl Prober {
         let (table, probe) = self.confirm(pairs)?;
         for (flags, rows) in [(&mut self.table_matched, &table), (&mut self.probe_matched, &probe)] {
             if !flags.is_empty() {
-                rows.values().iter().for_each(|row| flags[*row as usize] = true);
+                rows.values().iter().for_each(|row| flags[*row as usize] = 1);
             }
         }
         if !self.spec.gives_pairs() {
@@ -223,32 +233,32 @@ impl Prober {
     fn candidates(&mut self) -> (Vec<u32>, Vec<u32>) {
         let certain = self.table.is_exact() && self.spec.condition.is_none();
         if self.table.is_unique() || (certain && self.spec.tests_probe_rows()) {
-            self.row = self.links.len();
-            return first_pairs(&self.links);
+            self.done = self.links.len();
+            return (self.links.iter().map(|link| link - 1).collect(), std::mem::take(&mut self.rows));
         }
         if self.spec.tests_probe_rows() {
             return self.candidates_of_unmatched_rows();
         }
         let tests_table_rows = !self.spec.gives_pairs();
         let (mut table, mut probe) = (Vec::with_capacity(BATCH_PAIRS), Vec::with_capacity(BATCH_PAIRS));
-        while self.row < self.links.len() && table.len() < BATCH_PAIRS {
-            if let Some(ahead) = self.links.get(self.row + PREFETCH_ROWS) {
+        while self.done < self.links.len() && table.len() < BATCH_PAIRS {
+            if let Some(ahead) = self.links.get(self.done + PREFETCH_ROWS) {
                 self.table.prefetch_after(*ahead);
             }
-            let mut link = self.links[self.row];
+            let mut link = self.links[self.done];
             while link != END && table.len() < BATCH_PAIRS {
-                if tests_table_rows && self.table_matched[link as usize - 1] {
+                if tests_table_rows && self.table_matched[link as usize - 1] == 1 {
                     // If every pair matches, an earlier row with this key has been through the whole chain.
                     link =
                         if certain { END } else { self.unmatched.first_from(link, &self.table, &self.table_matched) };
                     continue;
                 }
                 table.push(link - 1);
-                probe.push(self.row as u32);
+                probe.push(self.rows[self.done]);
                 link = self.table.after(link);
             }
-            self.links[self.row] = link;
-            self.row += usize::from(link == END);
+            self.links[self.done] = link;
+            self.done += usize::from(link == END);
         }
         (table, probe)
     }
@@ -256,21 +266,22 @@ impl Prober {
     /// The next few pairs of each row of the batch that has no match yet.
     fn candidates_of_unmatched_rows(&mut self) -> (Vec<u32>, Vec<u32>) {
         let (mut table, mut probe) = (Vec::with_capacity(BATCH_PAIRS), Vec::with_capacity(BATCH_PAIRS));
-        while self.row < self.links.len() && table.len() + self.pairs_per_row <= BATCH_PAIRS {
-            let mut link = if self.probe_matched[self.row] { END } else { self.links[self.row] };
+        while self.done < self.links.len() && table.len() + self.pairs_per_row <= BATCH_PAIRS {
+            let is_matched = self.probe_matched[self.rows[self.done] as usize] == 1;
+            let mut link = if is_matched { END } else { self.links[self.done] };
             let limit = table.len() + self.pairs_per_row;
             while link != END && table.len() < limit {
                 table.push(link - 1);
-                probe.push(self.row as u32);
+                probe.push(self.rows[self.done]);
                 link = self.table.after(link);
             }
-            self.links[self.row] = link;
-            self.row += 1;
+            self.links[self.done] = link;
+            self.done += 1;
         }
-        if self.row == self.links.len()
+        if self.done == self.links.len()
             && let Some(unfinished) = self.links.iter().position(|link| *link != END)
         {
-            (self.row, self.pairs_per_row) = (unfinished, (self.pairs_per_row * PASS_GROWTH).min(BATCH_PAIRS));
+            (self.done, self.pairs_per_row) = (unfinished, (self.pairs_per_row * PASS_GROWTH).min(BATCH_PAIRS));
         }
         (table, probe)
     }
@@ -299,7 +310,7 @@ impl Prober {
 
     fn gather(&self, columns: &Columns, picked: &Picked) -> Result<RecordBatch> {
         let is_whole = |rows: &&UInt32Array| {
-            rows.len() == self.links.len()
+            self.batch.as_ref().is_some_and(|batch| batch.num_rows() == rows.len())
                 && rows.values().iter().zip(0..).fold(true, |all, (row, n)| all & (*row == n))
         };
         let whole_batch = picked.probe.as_ref().filter(is_whole).is_some();
@@ -322,25 +333,11 @@ impl Picked {
     }
 }
 
-/// Each row that has a link, with the row that it links to. The loop has no branch to mispredict.
-fn first_pairs(links: &[Link]) -> (Vec<u32>, Vec<u32>) {
-    if !links.contains(&END) {
-        return (links.iter().map(|link| link - 1).collect(), (0..links.len() as u32).collect());
-    }
-    let (mut table, mut probe, mut count) = (vec![0; links.len()], vec![0; links.len()], 0);
-    for (row, link) in links.iter().enumerate() {
-        (table[count], probe[count]) = (link.wrapping_sub(1), row as u32);
-        count += usize::from(*link != END);
-    }
-    table.truncate(count);
-    probe.truncate(count);
-    (table, probe)
-}
-
 fn keep(rows: UInt32Array, wanted: &BooleanArray) -> UInt32Array {
     if wanted.true_count() == rows.len() {
         return rows;
     }
     let wanted = wanted.nulls().map_or_else(|| wanted.values().clone(), |nulls| wanted.values() & nulls.inner());
-    UInt32Array::from_iter_values(wanted.set_indices().map(|pair| rows.value(pair)))
+    let rows = rows.values();
+    Vec::from_iter(set_rows(&wanted).into_iter().map(|pair| rows[pair as usize])).into()
 }

@@ -12,8 +12,8 @@ pub struct Unmatched {
 impl Unmatched {
     /// The first row from `start` on that is not `matched`. As in a union-find, the path to it is compressed, so a long
     /// run of matched rows is walked only once.
-    pub fn first_from(&mut self, start: Link, table: &Table, matched: &[bool]) -> Link {
-        let is_matched = |link: Link| link != END && matched[link as usize - 1];
+    pub fn first_from(&mut self, start: Link, table: &Table, matched: &[u8]) -> Link {
+        let is_matched = |link: Link| link != END && matched[link as usize - 1] == 1;
         let mut link = start;
         if self.shortcuts.is_empty() {
             for _ in 0..=SHORT_CHAIN {

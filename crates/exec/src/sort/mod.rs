@@ -3,12 +3,15 @@
 mod merge;
 pub mod normalized_keys;
 mod order;
+mod pieces;
+mod radix;
 mod text_ranks;
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{RecordBatch, UInt32Array};
-use datafusion::arrow::compute::{SortColumn, SortOptions, take_record_batch};
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::buffer::ScalarBuffer;
+use datafusion::arrow::compute::{SortColumn, SortOptions};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
@@ -21,6 +24,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::template::{Exec, Expr};
 use holdfast_shuffle::{Route, without_slack};
 
+use self::order::Order;
+use self::pieces::Dealt;
 use super::batches::{BATCH_ROWS, Batches, sliced};
 use super::spill::{self, Hoard, Spilled, Spiller};
 use super::stand_in::Run;
@@ -72,11 +77,12 @@ impl Keys {
     /// `held` is dropped with the rows.
     fn in_order(&self, rows: RecordBatch, held: impl Send + 'static) -> Result<Batches> {
         let key = |&(at, options): &_| SortColumn { values: Arc::clone(rows.column(at)), options: Some(options) };
-        let order = UInt32Array::from(order::of(&Vec::from_iter(self.0.iter().map(key)), rows.num_rows())?);
-        let starts = (0..order.len()).step_by(BATCH_ROWS);
+        let Order { places, dealing } = order::of(&Vec::from_iter(self.0.iter().map(key)), rows.num_rows())?;
+        let (rows, places) = (Dealt::new(rows, dealing), ScalarBuffer::from(places));
+        let starts = (0..places.len()).step_by(BATCH_ROWS);
         let batch = move |start: usize| {
             let _until_the_end = &held;
-            Ok(take_record_batch(&rows, &order.slice(start, BATCH_ROWS.min(order.len() - start)))?)
+            rows.at(&places.slice(start, BATCH_ROWS.min(places.len() - start)))
         };
         Ok(stream::iter(starts).map(batch).boxed())
     }

@@ -14,7 +14,13 @@ const STRING_BYTES: usize = 7;
 const MAX_STRING_DIGITS: usize = 4;
 
 /// Gives one word for each of some rows.
-pub type Digit<'a> = Box<dyn Fn(&[u32]) -> Vec<u64> + 'a>;
+type Words<'a> = Box<dyn Fn(&[u32]) -> Vec<u64> + 'a>;
+
+pub struct Digit<'a> {
+    pub words: Words<'a>,
+    /// Such words cost far more to work out than a number's.
+    pub is_of_text: bool,
+}
 
 pub fn is_supported(data_type: &DataType) -> bool {
     use DataType::*;
@@ -31,7 +37,8 @@ pub fn of(keys: &[SortColumn]) -> (Vec<Digit<'_>>, bool) {
         let options = options.unwrap_or_default();
         let nulls = values.nulls().filter(|nulls| nulls.null_count() > 0);
         if let Some(nulls) = nulls {
-            all.push(each(move |row| u64::from(nulls.is_valid(row) == options.nulls_first)));
+            let words = each(move |row| u64::from(nulls.is_valid(row) == options.nulls_first));
+            all.push(Digit { words, is_of_text: false });
         }
         let (mut digits, mut complete) = of_values(values);
         if let Some(texts) = values.as_string_view_opt().filter(|_| digits.len() > 2) {
@@ -45,7 +52,7 @@ pub fn of(keys: &[SortColumn]) -> (Vec<Digit<'_>>, bool) {
             complete = true;
         }
         for digit in digits {
-            all.push(Box::new(move |rows| {
+            let words: Words = Box::new(move |rows| {
                 let mut words = digit(rows);
                 if options.descending {
                     words.iter_mut().for_each(|word| *word = !*word);
@@ -60,7 +67,8 @@ pub fn of(keys: &[SortColumn]) -> (Vec<Digit<'_>>, bool) {
                         .for_each(|(word, row)| *word = if is_valid(row) { *word } else { filler });
                 }
                 words
-            }));
+            });
+            all.push(Digit { words, is_of_text: values.data_type() == &DataType::Utf8View });
         }
         if !complete {
             return (all, false);
@@ -82,7 +90,7 @@ pub fn coarse(values: &ArrayRef, options: SortOptions) -> Vec<u64> {
 }
 
 /// The first digit of a value does not depend on the others in the array.
-fn of_values(values: &ArrayRef) -> (Vec<Digit<'_>>, bool) {
+fn of_values(values: &ArrayRef) -> (Vec<Words<'_>>, bool) {
     let fits = |value: &i128| i64::try_from(*value).is_ok();
     let digits = match values.data_type() {
         DataType::Int8 => vec![natives(values, |value: i8| signed(value.into()))],
@@ -107,7 +115,7 @@ fn of_values(values: &ArrayRef) -> (Vec<Digit<'_>>, bool) {
     (digits, true)
 }
 
-fn of_strings(values: &ArrayRef) -> (Vec<Digit<'_>>, bool) {
+fn of_strings(values: &ArrayRef) -> (Vec<Words<'_>>, bool) {
     let strings = values.as_string_view();
     let needed = strings.lengths().max().map_or(0, |longest| (longest as usize).div_ceil(STRING_BYTES));
     let digit = |number: usize| {
@@ -128,7 +136,7 @@ fn signed(value: i64) -> u64 {
     value as u64 ^ 1 << 63
 }
 
-fn natives<'a, T: ArrowNativeType>(values: &ArrayRef, word: impl Fn(T) -> u64 + 'a) -> Digit<'a> {
+fn natives<'a, T: ArrowNativeType>(values: &ArrayRef, word: impl Fn(T) -> u64 + 'a) -> Words<'a> {
     let data = values.to_data();
     Box::new(move |rows| {
         let values = data.buffer::<T>(0);
@@ -136,6 +144,6 @@ fn natives<'a, T: ArrowNativeType>(values: &ArrayRef, word: impl Fn(T) -> u64 + 
     })
 }
 
-fn each<'a>(word: impl Fn(usize) -> u64 + 'a) -> Digit<'a> {
+fn each<'a>(word: impl Fn(usize) -> u64 + 'a) -> Words<'a> {
     Box::new(move |rows| rows.iter().map(|row| word(*row as usize)).collect())
 }

@@ -8,7 +8,7 @@ use holdfast_interrupt::processor::{PREFETCH_ROWS, prefetch, prefetch_text};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::order::sort_in_pieces;
+use super::radix;
 use crate::aggregate::keys::index::{Index, Store, shortened};
 use crate::batches::BATCH_ROWS;
 
@@ -65,7 +65,7 @@ fn sort(texts: &[&[u8]], keys: &mut [u128], equal_bytes: usize) {
         let bytes = u128::from_be_bytes(rest.first_chunk().copied().unwrap_or_else(padded));
         keys[at] = bytes >> u32::BITS << u32::BITS | u128::from(keys[at] as u32);
     }
-    sort_in_pieces(keys);
+    radix::sort(keys, &mut Vec::new());
     for tie in keys.chunk_by_mut(|a, b| a >> u32::BITS == b >> u32::BITS).filter(|tie| tie.len() > 1) {
         sort(texts, tie, equal_bytes + ROUND_BYTES);
     }

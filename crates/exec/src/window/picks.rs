@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use datafusion::arrow::array::{Array, ArrayRef, UInt64Array, make_comparator};
+use datafusion::arrow::array::{Array, ArrayRef, BooleanBufferBuilder, UInt64Array, make_comparator};
 use datafusion::arrow::compute::{SortOptions, concat, take};
 use datafusion::common::{Result, ScalarValue};
 use holdfast_plan::template::Expr;
@@ -28,12 +28,21 @@ impl Function for Shift {
 
     fn evaluate(&mut self, chunk: &Chunk) -> Result<ArrayRef> {
         let (values, default) = with_extra(chunk.values(&self.value)?, self.default.as_ref())?;
-        let other = |row: usize, piece: &Piece| {
-            let other = row.checked_add_signed(self.offset).filter(|other| piece.visible.contains(other));
-            other.or(default).map(|other| other as u64)
-        };
-        let others = chunk.pieces.iter().flat_map(|piece| piece.own.clone().map(|row| other(row, piece)));
-        Ok(take(&values, &others.collect::<UInt64Array>(), None)?)
+        let (first, reach) = (chunk.own.start, self.offset.unsigned_abs());
+        let mut others = Vec::from_iter(chunk.own.clone().map(|row| row.wrapping_add_signed(self.offset) as u64));
+        let mut found = BooleanBufferBuilder::new(others.len());
+        found.append_n(others.len(), true);
+        for Piece { visible, own } in &chunk.pieces {
+            let lacking = match self.offset < 0 {
+                true => own.start..own.end.min(visible.start.saturating_add(reach)),
+                false => own.start.max(visible.end.saturating_sub(reach))..own.end,
+            };
+            for row in lacking {
+                others[row - first] = default.unwrap_or(0) as u64;
+                found.set_bit(row - first, default.is_some());
+            }
+        }
+        Ok(take(&values, &UInt64Array::new(others.into(), Some(found.finish().into())), None)?)
     }
 }
 

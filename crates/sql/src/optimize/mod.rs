@@ -12,6 +12,7 @@ mod empty_scans;
 mod joins;
 mod json_paths;
 mod key_conditions;
+mod labels_last;
 mod large_distinct;
 mod large_windows;
 mod metadata_aggregates;
@@ -140,7 +141,10 @@ fn spread_large_groups(plan: LogicalPlan, with: &mut Materializer, capacity: Cap
             LogicalPlan::Window(window) if !kept.contains(&window.window_expr) => {
                 large_windows::rewrite(window, with, capacity)?
             }
-            LogicalPlan::Aggregate(aggregate) => large_distinct::rewrite(aggregate, with)?,
+            LogicalPlan::Aggregate(aggregate) => match large_distinct::rewrite(aggregate, with)? {
+                None => labels_last::rewrite(aggregate, with, capacity)?,
+                spread => spread,
+            },
             _ => None,
         };
         Ok(spread.map_or(Transformed::no(node), Transformed::yes))

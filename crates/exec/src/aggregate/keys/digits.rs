@@ -8,7 +8,7 @@ use holdfast_interrupt::processor::Vectors;
 use super::slots::Slots;
 
 /// A larger array would miss the cache as often as a hash table does.
-const MOST_SLOTS: u64 = 1 << 20;
+pub const MOST_SLOTS: u64 = 1 << 20;
 /// Clearing so many slots takes less time than hashing one row.
 const SLOTS_PER_ROW: u64 = 32;
 

@@ -8,6 +8,7 @@ pub mod index;
 mod none;
 mod packed;
 mod slots;
+mod sources;
 mod strings;
 #[cfg(test)]
 mod tests;
@@ -44,6 +45,11 @@ pub fn new(fields: &[FieldRef]) -> Result<Box<dyn Keys>> {
 }
 
 fn with_vectors(fields: &[FieldRef], vectors: Vectors) -> Result<Box<dyn Keys>> {
+    Ok(Box::new(ByCode::new(by_values(fields, vectors)?, fields)))
+}
+
+/// A table that looks at each row's values, and not at its codes.
+fn by_values(fields: &[FieldRef], vectors: Vectors) -> Result<Box<dyn Keys>> {
     let is_one_string = matches!(fields, [only] if only.data_type() == &DataType::Utf8View);
     let is_one_integer =
         matches!(fields, [only] if matches!(only.data_type(), DataType::Int32 | DataType::Int64 | DataType::Date32));
@@ -58,9 +64,7 @@ fn with_vectors(fields: &[FieldRef], vectors: Vectors) -> Result<Box<dyn Keys>> 
         Some((lanes, 7..=8)) => Box::new(Packed::<8>::new(lanes, vectors)),
         _ => Box::new(General(general(fields.to_vec())?)),
     };
-    let keys =
-        if is_one_integer && Optimization::DenseGroups.is_enabled() { Box::new(Dense::new(hashed)) } else { hashed };
-    Ok(Box::new(ByCode::new(keys)))
+    Ok(if is_one_integer && Optimization::DenseGroups.is_enabled() { Box::new(Dense::new(hashed)) } else { hashed })
 }
 
 fn set_groups(groups: &mut Vec<usize>, numbers: &[u32]) {

@@ -271,13 +271,12 @@ impl<const WORDS: usize> Keys for Packed<WORDS> {
             return Ok(());
         };
         Optimization::SmallRangeGroups.record(1);
-        let numbers = slots.numbers(&places, |firsts| {
+        *groups = slots.numbers(&places, |firsts| {
             let firsts = firsts.into();
             let columns = columns.iter().map(|column| gather(column, &firsts)).collect::<Result<Vec<_>, _>>()?;
             table.intern(&columns, firsts.len(), groups);
-            Ok(groups.iter().map(|group| *group as u32).collect())
+            Ok(std::mem::take(groups))
         })?;
-        set_groups(groups, &numbers);
         Ok(())
     }
 

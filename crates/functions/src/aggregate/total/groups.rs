@@ -9,9 +9,11 @@ use arrow::datatypes::Int64Type;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 
+use super::narrow::NarrowTotals;
 use super::subtotals::{self, FEW_GROUPS, Subtotals};
 use super::{Kind, Terms, Totaling, totals_array};
 use holdfast_interrupt::processor::{PREFETCH_ROWS, prefetch};
+use holdfast_protocol::Optimization;
 
 /// The total of a group without values. A mark in the total itself saves a second cache miss for each row, and no
 /// legal total has this value.
@@ -22,6 +24,8 @@ const CACHED_BYTES: usize = 128 << 10;
 
 pub struct GroupTotals {
     totaling: Totaling,
+    /// A group's total is the sum of its two. Either may lack the last groups, and most runs never need `totals`.
+    narrow: NarrowTotals,
     totals: Vec<i128>,
     /// Stays empty for `sum`.
     counts: Vec<i64>,
@@ -29,12 +33,20 @@ pub struct GroupTotals {
 
 impl GroupTotals {
     pub(super) fn new(totaling: Totaling) -> Self {
-        Self { totaling, totals: Vec::new(), counts: Vec::new() }
+        Self { totaling, narrow: NarrowTotals::default(), totals: Vec::new(), counts: Vec::new() }
     }
 
     fn add(&mut self, terms: &ArrayRef, groups: &[usize], wanted: Option<&NullBuffer>, len: usize) -> Result<()> {
-        self.totals.resize(len, EMPTY);
         let terms = Terms::of(terms)?;
+        let bound = (len > FEW_GROUPS).then(|| NarrowTotals::bound(&terms, len)).flatten();
+        if let Some(bound) = bound.filter(|_| Optimization::NarrowTotals.fires()) {
+            if !self.narrow.has_room_for(bound) {
+                self.widen()?;
+            }
+            self.narrow.add(&terms, bound, groups, wanted, len);
+            return Ok(());
+        }
+        self.totals.resize(len, EMPTY);
         // Subtotals do not tell which groups had no term at all.
         let is_plain = len <= FEW_GROUPS && !self.totals.iter().any(|total| is_marked(*total));
         let subtotals = is_plain.then(|| terms.subtotals(groups, wanted, len)).flatten();
@@ -45,7 +57,22 @@ impl GroupTotals {
         self.totaling.check(overflowed)
     }
 
-    fn take(&mut self, emit_to: EmitTo) -> (Decimal128Array, Vec<i64>) {
+    /// Moves the narrow totals into the wide ones.
+    fn widen(&mut self) -> Result<()> {
+        let narrow = std::mem::take(&mut self.narrow).into_totals();
+        if self.totals.is_empty() {
+            self.totals = narrow.map(|total| total.map_or(EMPTY, i128::from)).collect();
+            return Ok(());
+        }
+        self.totals.resize(narrow.len().max(self.totals.len()), EMPTY);
+        let overflowed =
+            |(total, more): (&mut i128, Option<i64>)| more.is_some_and(|more| add_term(total, more.into()));
+        let any_overflowed = self.totals.iter_mut().zip(narrow).any(overflowed);
+        self.totaling.check(any_overflowed)
+    }
+
+    fn take(&mut self, emit_to: EmitTo) -> Result<(Decimal128Array, Vec<i64>)> {
+        self.widen()?;
         let mut totals = emit_to.take_needed(&mut self.totals);
         let valid = NullBuffer::new(BooleanBuffer::collect_bool(totals.len(), |group| totals[group] != EMPTY));
         let nulls = (valid.null_count() > 0).then_some(valid);
@@ -53,7 +80,7 @@ impl GroupTotals {
             totals.iter_mut().filter(|total| **total == EMPTY).for_each(|total| *total = 0);
         }
         let counts = if self.totaling.kind == Kind::Avg { emit_to.take_needed(&mut self.counts) } else { Vec::new() };
-        (totals_array(totals.into(), nulls), counts)
+        Ok((totals_array(totals.into(), nulls), counts))
     }
 
     fn state_of(&self, totals: Decimal128Array, counts: impl FnOnce() -> Vec<i64>) -> Vec<ArrayRef> {
@@ -74,10 +101,8 @@ fn add_terms<T: Copy + Into<i128>>(
 ) -> bool {
     let mut any_overflowed = false;
     let mut add = |total: &mut i128, term: i128| {
-        let (after, overflowed) = select_unpredictable(is_marked(*total), 0, *total).overflowing_add(term);
-        *total = after;
         // A branch that is never taken is cheaper than a store that each row must wait for.
-        if overflowed | is_marked(after) {
+        if add_term(total, term) {
             std::hint::cold_path();
             any_overflowed = true;
         }
@@ -87,6 +112,14 @@ fn add_terms<T: Copy + Into<i128>>(
         None => update_states(totals, groups, terms, wanted, |total, term| add(total, term.into())),
     }
     any_overflowed
+}
+
+/// Whether the total overflowed.
+#[inline(always)]
+fn add_term(total: &mut i128, term: i128) -> bool {
+    let (after, overflowed) = select_unpredictable(is_marked(*total), 0, *total).overflowing_add(term);
+    *total = after;
+    overflowed | is_marked(after)
 }
 
 pub(super) fn count_rows(counts: &mut [i64], groups: &[usize], wanted: Option<&NullBuffer>) {
@@ -177,20 +210,23 @@ impl GroupsAccumulator for GroupTotals {
     }
 
     fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
-        let (totals, counts) = self.take(emit_to);
+        let (totals, counts) = self.take(emit_to)?;
         Ok(self.state_of(totals, || counts))
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
-        let (totals, counts) = self.take(emit_to);
+        let (totals, counts) = self.take(emit_to)?;
         self.totaling.finish(totals, &counts)
     }
 
+    /// With room for the wide totals that are made on the way out.
     fn size(&self) -> usize {
-        self.totals.capacity() * size_of::<i128>() + self.counts.capacity() * size_of::<i64>()
+        let wide = self.totals.capacity().max(self.narrow.groups());
+        self.narrow.bytes() + wide * size_of::<i128>() + self.counts.capacity() * size_of::<i64>()
     }
 
     fn shrink_to_fit(&mut self) {
+        self.narrow.shrink_to_fit();
         self.totals.shrink_to_fit();
         self.counts.shrink_to_fit();
     }

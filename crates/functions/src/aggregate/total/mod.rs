@@ -6,6 +6,7 @@
 mod accumulator;
 mod counts;
 mod groups;
+mod narrow;
 mod subtotals;
 mod wide;
 

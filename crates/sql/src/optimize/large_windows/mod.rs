@@ -26,6 +26,7 @@ use super::Capacity;
 use super::cardinality::{Estimate, column_index, position};
 use super::eager_aggregation::Partials;
 use crate::plan::{Materializer, build, reads_work_table};
+pub(super) use call::window;
 use call::{Call, Needs};
 
 /// One task gets through fewer rows in less time than more stages take.

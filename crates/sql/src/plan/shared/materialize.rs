@@ -4,8 +4,9 @@ use std::collections::HashMap;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, internal_datafusion_err};
-use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, TableScan};
 use holdfast_functions::error::not_supported;
+use holdfast_protocol::Optimization;
 
 use super::barrier::{fails_on_hidden_rows, may_cross};
 use super::demand::Demand;
@@ -68,11 +69,16 @@ impl Materializer<'_> {
 
     /// The same rows for every reader.
     pub fn for_rereading(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        if is_cheap_to_repeat(&plan) { Ok(plan) } else { self.materialize(plan) }
+        let has_join = plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_))))?;
+        match is_cheap_to_repeat(&plan) && (!has_join || Optimization::RepeatedJoin.fires()) {
+            true => Ok(plan),
+            false => self.materialize(plan),
+        }
     }
 }
 
-/// Whether it only scans, and so gives the same rows each time, with just the columns that each reader wants.
+/// Whether it only scans and looks rows up in small tables. It then gives the same rows each time, with just the columns that
+/// each reader wants.
 fn is_cheap_to_repeat(plan: &LogicalPlan) -> bool {
     let is_fixed = |expr: &Expr| {
         !expr.is_volatile() && expr.exists(|part| Ok(matches!(part, Expr::ScalarSubquery(_)))).is_ok_and(|has| !has)
@@ -81,8 +87,20 @@ fn is_cheap_to_repeat(plan: &LogicalPlan) -> bool {
         && match plan {
             LogicalPlan::TableScan(scan) => scan.fetch.is_none(),
             LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => is_cheap_to_repeat(plan.inputs()[0]),
+            LogicalPlan::Join(join) => is_lookup(join) && plan.inputs().into_iter().all(is_cheap_to_repeat),
             _ => false,
         }
+}
+
+/// Whether the join's table is small, and it keeps so many rows that to store them would cost more than to find them again.
+fn is_lookup(join: &Join) -> bool {
+    const MOST_TABLE_BYTES: f64 = (16 << 20) as f64;
+    const LEAST_KEPT_SHARE: f64 = 0.15;
+    let (table, probing) = (Estimate::of(&join.left), Estimate::of(&join.right));
+    !join.on.is_empty()
+        && table.unfiltered_rows * table.row_bytes() <= MOST_TABLE_BYTES
+        && table.unfiltered_rows <= LEAST_KEPT_SHARE * probing.unfiltered_rows
+        && Estimate::join(join, &table, &probing).rows >= LEAST_KEPT_SHARE * probing.unfiltered_rows
 }
 
 #[derive(Clone)]
