@@ -13,7 +13,7 @@ from .tables import COLD_COPIES, Schema
 SHAPES = [
     *("lookup", "chart", "top_rows", "ranking", "large_join", "top_rows", "window", "headline", "recursion"),
     *("top_rows", "refresh", "uniques", "top_rows", "preview", "subquery", "top_rows", "wide_rows", "odd_join"),
-    *("top_rows", "first_of_each", "comparison", "top_rows", "recursion", "top_rows", "rare", "by_product"),
+    *("top_rows", "first_of_each", "comparison", "top_rows", "recursion", "top_rows", "rare"),
 ]
 # What `sales` can be joined to, and by which column.
 JOINS = [
@@ -345,7 +345,7 @@ class _Shapes(Expressions):
         return f"WITH RECURSIVE r(place{names}) AS ({start} UNION {step}) SELECT * FROM r"
 
     def rare(self) -> str:
-        """The costly ones: a sorted export of a million rows, and a table of very many files."""
+        """The costly ones: a sorted export of a million rows, a table of very many files, and large reports."""
         match self.turn % 4:
             case 0:
                 source, columns = self.sales("sales_iceberg")
@@ -354,4 +354,4 @@ class _Shapes(Expressions):
             case 1:
                 where = self.where(self.columns_of("small_files", "f"), (0, 1), "f.id % 5 > 0")
                 return f"SELECT f.part % 4, count(*), sum(f.id) FROM small_files f{where} GROUP BY 1"
-        return self.chart()
+        return self.by_product()

@@ -209,7 +209,7 @@ mod tests {
             let numbers = Arc::new(UInt32Array::from_iter_values(0..ROWS as u32)) as ArrayRef;
             let columns = [("", numbers), ("", Arc::clone(&keys[0].values)), ("", Arc::clone(&keys[1].values))];
             let rows = RecordBatch::try_from_iter(columns).unwrap();
-            let expected = take_record_batch(&rows, &expected.into()).unwrap();
+            let expected = take_record_batch(&rows, &UInt32Array::from(expected)).unwrap();
             let sorted = Dealt::new(rows, dealing).at(&places.into()).unwrap();
             assert_eq!(sorted, expected, "{} and {}", first.data_type(), second.data_type());
         }

@@ -48,6 +48,8 @@ pub(super) struct Candidate {
     pub share_left: f64,
     /// A guess at the share of rows that have one of the keys.
     pub selectivity: f64,
+    /// Whether the side is known to have every key, as a whole table has.
+    pub has_all_keys: bool,
 }
 
 impl Sizing {
@@ -67,6 +69,8 @@ impl Sizing {
     fn built_by_each_worker(self, filter: Candidate) -> Option<Form> {
         /// How many keys can be fetched and put in a set for the cost of shuffling and joining one row.
         const KEYS_PER_ROW: f64 = 6.0;
+        /// A set that costs no more than this share of the rows that it could save counts as small.
+        const SLIGHT_SHARE: f64 = 0.02;
         let Candidate { side, scanned, selectivity, .. } = filter;
         // A side that is broadcast is fetched whole anyway.
         let is_light = side.bytes <= self.broadcast_bytes / if filter.is_replicable { 1 } else { 4 };
@@ -82,7 +86,10 @@ impl Sizing {
         let pays = selectivity < MOST_SELECTIVITY
             && build <= (1.0 - selectivity) * scanned.rows as f64
             && self.is_lighter_to_broadcast(bytes, scanned.bytes);
-        (bytes <= self.filter_bytes && (pays || (self.is_small(bytes) && side.rows < scanned.rows))).then_some(form)
+        let is_slight =
+            is_light && filter.is_replicable && !filter.has_all_keys && build <= SLIGHT_SHARE * scanned.rows as f64;
+        let is_tried = is_slight || (self.is_small(bytes) && side.rows < scanned.rows);
+        (bytes <= self.filter_bytes && (pays || is_tried)).then_some(form)
     }
 
     /// Chooses the size that saves most. More bits for each key let fewer rows through, but every worker fetches them.
@@ -129,6 +136,7 @@ mod tests {
             scanned: size(scanned),
             share_left: 1.0,
             selectivity: distinct as f64 / values as f64,
+            has_all_keys: false,
         })?;
         let Form::Bloom { words } = form else { panic!("{form:?}") };
         Some(u64::from(words) * 8 / 1_000_000)

@@ -126,6 +126,7 @@ impl Walk<'_> {
                 scanned: Size { rows: reach.rows, bytes: self.bytes(right, reach.rows as f64) },
                 share_left: from_above * (joined_rows / reach.rows as f64).min(self.share_passing_joins(right)),
                 selectivity,
+                has_all_keys,
             };
             let chosen = self.progress.filters.entry((index, [key, column]));
             if let Some(form) = *chosen.or_insert_with(|| self.sizing.filter_form(candidate)) {

@@ -34,7 +34,7 @@ use crate::plan::{Materializer, build, reads_work_table};
 
 /// The rewrite takes three more stages, which fewer groups or narrower labels do not pay for.
 const LEAST_GROUPS: f64 = 1e6;
-const LEAST_LABEL_BYTES: f64 = 48.;
+const LEAST_LABEL_BYTES: f64 = 64.;
 /// One task sorts the table, so it must be small beside the groups that each task has.
 const LEAST_GROUPS_PER_ROW: f64 = 16.;
 const MOST_TABLE_ROWS: f64 = 1e6;
@@ -50,12 +50,12 @@ pub fn rewrite(aggregate: &Aggregate, with: &mut Materializer, capacity: Capacit
     if labels.is_empty() || has_sets || reads_work_table(&aggregate.input) || !Optimization::LabelsLast.is_enabled() {
         return Ok(None);
     }
-    let groups = Estimate::of(&LogicalPlan::Aggregate(aggregate.clone()));
-    if groups.rows < LEAST_GROUPS {
+    let (groups, group_bytes) = sure_groups(aggregate);
+    if groups < LEAST_GROUPS {
         return Ok(None);
     }
-    let groups_per_row = LEAST_GROUPS_PER_ROW.max(capacity.tasks(groups.rows * groups.row_bytes()));
-    let (most_rows, number) = (MOST_TABLE_ROWS.min(groups.rows / groups_per_row), with.ids.fresh("label"));
+    let groups_per_row = LEAST_GROUPS_PER_ROW.max(capacity.tasks(groups * group_bytes));
+    let (most_rows, number) = (MOST_TABLE_ROWS.min(groups / groups_per_row), with.ids.fresh("label"));
     let mut search = Search { with, most_rows, number: number.clone(), table: None };
     let (Some(rows), Some(Table { rows: table, labels })) = (search.numbered(&aggregate.input, labels)?, search.table)
     else {
@@ -78,6 +78,15 @@ pub fn rewrite(aggregate: &Aggregate, with: &mut Materializer, capacity: Capacit
     let join =
         Join::try_new(table.into(), grouped.into(), on, None, JoinType::Inner, JoinConstraint::On, nulls, false)?;
     build::project(LogicalPlan::Join(join), names, Vec::new()).map(Some)
+}
+
+/// A low estimate of the groups, and the bytes of each. It takes one table's keys to follow from the finest of them, as a
+/// product's category does from its brand.
+fn sure_groups(aggregate: &Aggregate) -> (f64, f64) {
+    let groups = Estimate::of(&LogicalPlan::Aggregate(aggregate.clone()));
+    let by_table = groups.columns[..aggregate.group_expr.len()].iter().into_group_map_by(|key| key.source_rows);
+    let finest = by_table.values().map(|keys| keys.iter().map(|key| key.distinct).fold(1., f64::max));
+    (finest.sorted_by(f64::total_cmp).product::<f64>().min(groups.rows), groups.row_bytes())
 }
 
 /// The small table with its numbers, and the column that it has for each label.
@@ -141,9 +150,9 @@ impl Search<'_, '_> {
             };
             let own = labels.iter().filter(is_own).cloned().collect_vec();
             let estimate = Estimate::of(input);
-            if own.iter().map(|(_, label)| estimate.values(label, input.schema()).bytes).sum::<f64>()
-                < LEAST_LABEL_BYTES
-            {
+            let columns = own.iter().flat_map(|(_, label)| label.column_refs()).unique();
+            let bytes = columns.map(|column| estimate.values(&column.clone().into(), input.schema()).bytes);
+            if bytes.sorted_by(f64::total_cmp).sum::<f64>() < LEAST_LABEL_BYTES {
                 continue;
             }
             let numbered = match estimate.rows <= self.most_rows && estimate.unfiltered_rows <= MOST_TABLE_ROWS {

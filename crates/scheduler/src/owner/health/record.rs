@@ -7,6 +7,7 @@ use bytes::Bytes;
 use holdfast_protocol::{NodeId, Sickness, Symptom};
 use holdfast_retry::Backoff;
 
+use super::slowness::needs_comparison;
 use super::speeds::{Gauges, Medians, Speed};
 use crate::Time;
 
@@ -207,6 +208,15 @@ impl Health {
         std::mem::take(&mut self.speed_check).max(follow_up)
     }
 
+    /// Returns the CPU percent that its attempts have lately got, if that shows its cores to be well.
+    ///
+    /// Most doubts are about a link, and a probe of the cores costs more CPU time than most queries do. A worker that has
+    /// been found slow is always probed: it gets little work, which may well run at full speed.
+    pub(super) fn cores_shown_well(&self, lacks_cpu: bool) -> Option<u8> {
+        let has_clean_record = self.slow.is_none() && self.strikes == 0 && !lacks_cpu;
+        self.gauges.cpu_percent().filter(|percent| has_clean_record && !needs_comparison(*percent))
+    }
+
     pub(super) fn note_findings(&mut self, has_symptom: bool, cut_from: impl Iterator<Item = NodeId>) {
         self.strikes = if has_symptom { self.strikes.saturating_add(1) } else { 0 };
         // What has been raised since the round began is for the next.
@@ -272,5 +282,31 @@ impl Health {
 
     pub(super) fn has_rested(&self, now: Time) -> bool {
         now >= self.rested
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_protocol::Measurements;
+
+    use super::*;
+
+    #[test]
+    fn only_enough_work_at_a_good_pace_stands_in_for_a_probe_of_the_cores() {
+        let after = |held_ms: u64, cpu_ms: u64| {
+            let mut health = Health::default();
+            health.gauges.note_own(&Measurements {
+                held_us: held_ms * 1000,
+                cpu_us: cpu_ms * 1000,
+                ..Default::default()
+            });
+            health
+        };
+        assert_eq!(after(1000, 1000).cores_shown_well(false), Some(100));
+        assert_eq!(after(1000, 1000).cores_shown_well(true), None);
+        assert_eq!(after(1000, 300).cores_shown_well(false), None);
+        assert_eq!(after(50, 50).cores_shown_well(false), None);
+        assert_eq!(Health { strikes: 1, ..after(1000, 1000) }.cores_shown_well(false), None);
+        assert_eq!(Health { slow: Some(Speed::default()), ..after(1000, 1000) }.cores_shown_well(false), None);
     }
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use holdfast_protocol::{Examination, Findings, NodeId, ToWorker};
 
 use super::record::{Sample, SpeedCheck};
-use super::slowness::needs_comparison;
 use crate::Time;
 use crate::owner::fleet::Fleet;
 
@@ -65,9 +64,7 @@ impl Round {
             let health = fleet.health_mut(worker).expect("it can be examined");
             let check = health.begin_examination(now);
             let check = if compares_speed { SpeedCheck::Compared } else { check };
-            // Most doubts are about a link, and the probe of the cores costs more CPU time than most queries do.
-            let is_first_doubt = check == SpeedCheck::Alone && health.slow.is_none() && health.strikes == 0;
-            let shown = health.gauges.cpu_percent().filter(|it| is_first_doubt && !lacks_cpu && !needs_comparison(*it));
+            let shown = health.cores_shown_well(lacks_cpu).filter(|_| check == SpeedCheck::Alone);
             shown_by_work.extend(shown.map(|percent| (worker, percent)));
             let failed_sample = health.samples.front_mut().and_then(|own| {
                 let at = samples.iter().position(|it| it.splits == own.splits)?;
