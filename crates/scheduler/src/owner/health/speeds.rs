@@ -138,7 +138,7 @@ impl Gauges {
     /// Returns the CPU time that its attempts have lately got on their cores, in percent, if they have run long enough to tell.
     pub(super) fn cpu_percent(&self) -> Option<u8> {
         let Gauge { amount, seconds } = self.cpu_share;
-        (seconds >= PRIOR_S).then(|| (100.0 * amount / seconds) as u8)
+        (seconds >= PRIOR_S).then(|| (100.0 * amount / seconds).round() as u8)
     }
 
     /// Whether its attempts get much less CPU time on their cores than others' do.
