@@ -22,6 +22,8 @@ A barrier's only reader now loses the conditions that have crossed.
 | **Add the filter's columns to the groups, and filter those** | Chosen. It splits the aggregate as eager aggregation does, into totals that cannot overflow. |
 | Filter the partial states of any aggregate function | Not built. A function's state can fail on a hidden row, and few functions declare that they cannot. |
 
+The first version asked only whether expressions can fail. But a scan can too: another viewer's time of 24:00 failed a query. So the columns must be of types that always convert.
+
 To aggregate all rows costs 2 to 4 times a filtered scan. A tile that never repeats would always pay that, and in a burst every viewer would.
 So a coordinator lets the second viewer make the entries, and the others keep to their own rows until three quarters are covered (`partials/demand.rs`).
 

@@ -9,10 +9,11 @@ import pytest
 from harness import QueryFailed, wait_until
 
 OWN = "owner = current_user"
-# Only `cat` has rows without parcels, and its total of `large` overflows.
+# Only `cat` has rows without parcels, and times that cannot be read. Its total of `large` overflows.
 SALES = """SELECT ['ann', 'bob', 'cat'][1 + range % 3] AS owner, (range % 7)::int AS depot, range % 100 AS cents,
     IF(range % 3 = 2, 0, 1 + range % 5) parcels, IF(range % 3 = 2, 1::bigint << 62, 1) AS large,
-    'card ' || range % 11 AS card, range id FROM range(120000)"""
+    'card ' || range % 11 AS card, range id, IF(range % 3 = 2, TIME '24:00', TIME '01:00') AS due
+    FROM range(120000)"""
 DEPOTS = "SELECT range::int AS depot, range % 2 AS area FROM range(7)"
 
 
@@ -120,6 +121,7 @@ def test_no_expression_fails_on_another_viewers_row(start, reuse):
         "SELECT depot, sum(cents % parcels) FROM sales GROUP BY 1 ORDER BY 1",
         "SELECT cents % parcels, count(*) FROM sales GROUP BY 1 ORDER BY 1",
         "SELECT owner, count(*) FROM sales WHERE cents % parcels = 0 GROUP BY 1",
+        "SELECT owner, count(due) FROM sales GROUP BY 1",
         "SELECT owner, sum(large) FROM sales GROUP BY 1",
         "SELECT owner, count(DISTINCT card) FROM sales GROUP BY 1",
     ):
@@ -175,7 +177,7 @@ def test_a_changed_rule_holds_for_the_next_query(start, tmp_path):
 def test_a_view_needs_its_readers_rule(start):
     viewers = start("{ table = 'sales', allow = [] }", rule("reuse = true", "allowed"))
     for view in ("allowed", "other"):
-        viewers.root.query(f"CREATE VIEW w.default.{view} AS SELECT * FROM sales WHERE {OWN}")
+        viewers.root.query(f"CREATE VIEW w.default.{view} AS SELECT owner, cents FROM sales WHERE {OWN}")
     viewers.root.query("CREATE VIEW w.default.around AS TABLE w.default.other")
 
     def reused_bytes(user: str, view: str) -> int:
@@ -197,7 +199,7 @@ def test_shared_groups_give_what_a_fresh_run_does_as_rows_change(start, tmp_path
     (tmp_path / "new.toml").rename(tmp_path / "access.toml")
     ann, bob = viewers.clients["ann"], viewers.clients["bob"]
     wait_until(lambda: ann.query("SELECT current_groups()").rows == [(["eu"],)], "the new rules")
-    rows = "SELECT *, ARRAY['eu', 'us', 'asia', NULL][1 + id % 4] region FROM sales"
+    rows = "SELECT id, owner, depot, cents, card, ARRAY['eu', 'us', 'asia', NULL][1 + id % 4] region FROM sales"
     for change in (
         f"CREATE TABLE w.default.fed AS {rows}",
         f"INSERT INTO w.default.fed {rows} WHERE id < 100",

@@ -8,12 +8,15 @@
 
 use std::time::Instant;
 
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use holdfast_partials::{Demand, Survey};
 use holdfast_plan::graph::{Graph, Kind};
 use holdfast_plan::reuse::work_of_extents;
+use holdfast_plan::scan::ScanSpec;
+use holdfast_plan::split::Split;
 use holdfast_protocol::{QueryContext, QueryError};
 use holdfast_sql::{Analyzed, Mode};
+use holdfast_tables::file::{Format, Version};
 
 use crate::stages::{Covered, coverage};
 use crate::{PlannerSettings, graph_of};
@@ -87,7 +90,8 @@ async fn for_all_viewers(
         return None;
     }
 
-    let splits = scan.files.listed().filter(|splits| splits.len() <= most_files)?;
+    let splits =
+        scan.files.listed().filter(|splits| splits.len() <= most_files && reads_any_value(&scan.spec, splits))?;
     let found = coverage(reusable, splits, kept).await?;
     let work = Vec::from_iter(splits.iter().flat_map(work_of_extents));
     let all: u64 = work.iter().sum();
@@ -105,4 +109,19 @@ async fn for_all_viewers(
     }
     let covered = Covered::from([(reusable.scan, found)]);
     Some((graph, schema, covered))
+}
+
+/// Whether no stored value can fail the scan, which now meets the rows of others. A time of 24:00 can, and so can a field of
+/// text that is no number, or a value that does not fit the type which a metastore declares.
+fn reads_any_value(spec: &ScanSpec, splits: &[Split]) -> bool {
+    // Other tables may have timestamps of several precisions, which do not all convert.
+    let is_iceberg = splits.iter().all(|split| matches!(split.file.pinned.version, Version::Commit(..)));
+    let always_converts = |data_type: &DataType| match data_type {
+        DataType::Timestamp(..) => is_iceberg,
+        DataType::Boolean | DataType::Date32 => true,
+        other => other.is_numeric() || other.is_string() || other.is_binary(),
+    };
+    splits.iter().all(|split| split.file.format == Format::Parquet)
+        && spec.schema_check.as_ref().is_none_or(|check| check.declared.is_empty())
+        && spec.columns.iter().all(|column| always_converts(column.field.data_type()))
 }
