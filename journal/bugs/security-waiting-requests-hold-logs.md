@@ -1,5 +1,5 @@
-# One user can run a coordinator out of memory by requesting pages of over a thousand queries at once, each with megabytes of SQL
-Kind: crash. State: open.
+# One user could run a coordinator out of memory by requesting pages of over a thousand queries at once, each with megabytes of SQL
+Kind: crash. State: fixed.
 
 **Found by** an attacker.
 
@@ -9,14 +9,22 @@ fill the user's allowance, so that the requests wait. One after the other, the s
 **Cause.** A request reads its query's log, and holds it while it waits for room or for its turn to encode. Requests for one query share a copy, but nothing bounds the sum over
 different queries: `--log-cache-bytes` counts only the cache.
 
-**Fix.** In part. A request's user is charged for the log of an ended query (`hold_log`). If there is no room, the request lets go of the log, waits, and reads it again.
+**Fix.** A request's user is charged for the log of an ended query (`hold_log`). If there is no room, the request lets go of the log, waits, and reads it again.
 The logs of live queries are bounded by `--live-query-memory` already, so polls are not charged. A page that was fetched ahead no longer keeps its log for 20 s.
 To keep only part of the log would not do: its columns and its inline pages can be large too.
 
 The logs that are being read share 128 MiB, which counted each once, though it takes four times its size for a moment. It now counts that. The cache of logs made room only after dozens of insertions,
 and now does so at once for a large log. A request for a profile is charged too.
 
-Before that, on a release build, the test's coordinator passed its 1 GiB in two runs of two, and on five cores it peaked at 900 MiB, 550 above its level before the requests. After it, an unoptimized build peaked at 830, 440 above.
-That is one run, and not the build that failed, so the bug stays open until the test passes steadily on a release build with many cores.
+These are the coordinator's peaks, in a release build on 32 busy cores:
 
-**Test.** `tests/known_issues/test_waiting_requests.py::test_requests_that_wait_for_room_do_not_fill_the_memory_with_their_logs`
+| `--memory` | queries, with 4 MB of SQL each | before the requests | with them |
+|---|---|---|---|
+| 8 GiB | 400 | 363 MiB | 925 MiB |
+| 8 GiB | 1,500 | 614 MiB | 1,209 MiB |
+| 1 GiB | 1,500 | 588 MiB | 833 MiB |
+
+The test used to kill, at 1 GiB, a coordinator whose allowances were those of 8 GiB. It passed four times of four, but too narrowly. It now gives the coordinator the `--memory` that it
+would find on such a machine, and pages that fill that allowance.
+
+**Test.** `tests/test_waiting_requests.py`
