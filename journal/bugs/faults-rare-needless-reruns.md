@@ -13,5 +13,6 @@ when it worked out how long a task takes. And it took a task for done once one p
 
 We first suspected the owner of keeping to a forecast that had changed, and had it take a rebuild back that had not begun. That changed nothing: the same 9 of 16 seeds failed, at the same attempts. It was undone.
 With the mended check none of the 16 fails. The three old seeds pass at `71aa7ecf` with the old check too, so they show nothing either way, and the second was never explained.
+In hindsight only half of the reruns that this excuses were needed, which is [an open bug](faults-early-rebuilds-in-vain.md).
 
 **Test.** `crates/simulator/scenarios/doomed-by-a-small-budget.txt`, `crates/simulator/scenarios/heavy-drains.txt`

@@ -5,7 +5,7 @@ Kind: outcome. State: open.
 
 **Showed.** Another engine dropped the table and created one of the same name. Holdfast's `DROP` then removed that one from the metastore. Its files stayed.
 
-**Cause.** Neither service can drop on a condition.
+**Cause.** Neither service can drop on a condition. Glue's `DeleteTable` takes no version and returns nothing, and Glue cannot rename a table out of the way.
 
 **Fix.** In part. The table was looked at before the commit's note was written to the ledger, which can take many seconds. It is now looked at again just before the request, and once more if that look was slow.
 What is left is the request's own way.

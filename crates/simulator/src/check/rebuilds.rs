@@ -13,7 +13,6 @@ use holdfast_scheduler::Time;
 use super::Promise::NoNeedlessRebuilds;
 use super::Violation;
 use crate::model::data::Execution;
-use crate::node::worker::Worker;
 use crate::world::{QueryIndex, World};
 
 /// Enough for late messages to arrive and silent links to be dialled again.
@@ -22,7 +21,7 @@ const CONFUSION_LINGERS: Duration = Duration::from_secs(30);
 const STRAGGLER_SLACK: Duration = Duration::from_secs(5);
 /// Before a deadline, an output may be made again for this long, or for twice as long as it took.
 const LEAD: Duration = Duration::from_millis(6500);
-/// No drain is taken to be slower than this, unless its share of the budget for recovery is less.
+/// No drain is taken to be slower than this, unless all drains together may use less of the budget for recovery.
 const SLOWEST_DRAIN_BYTES_PER_S: f64 = 5e6;
 /// Of that budget, for all drains together.
 const DRAINS_SHARE: f64 = 0.75;
@@ -80,12 +79,10 @@ fn was_doomed(world: &World, (query, stage): (QueryIndex, StageId), output: &Exe
     let all = world.queries.iter().flat_map(|query| query.executions.all());
     let unsaved_bytes: u64 = all.filter(is_unsaved).map(|it| it.bytes).sum();
     let took = Duration::from_micros(output.report.as_ref().map_or(0, |report| report.metrics.run_us));
-    let is_draining = |worker: &&Worker| worker.deadlines.iter().any(|&(since, deadline)| since <= at && at < deadline);
-    let share = world.settings.owner.recovery_bytes_per_s as f64 * DRAINS_SHARE
-        / world.workers.iter().filter(is_draining).count() as f64;
+    let budget = world.settings.owner.recovery_bytes_per_s as f64 * DRAINS_SHARE;
     is_unsaved(&output)
         && left <= LEAD.max(2 * took + GOODBYE).max(wanted_for(world, query, stage, at))
-        && unsaved_bytes as f64 > left.saturating_sub(GOODBYE).as_secs_f64() * SLOWEST_DRAIN_BYTES_PER_S.min(share)
+        && unsaved_bytes as f64 > left.saturating_sub(GOODBYE).as_secs_f64() * SLOWEST_DRAIN_BYTES_PER_S.min(budget)
 }
 
 /// Returns how long half of the staying workers would need for what the stage and its readers had left to do at that time.
