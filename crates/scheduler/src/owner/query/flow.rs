@@ -10,16 +10,43 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::AttemptId;
+use holdfast_protocol::{Acceptance, AttemptId, NodeId, TaskId};
 
-use super::Query;
-use super::attempts::Running;
+use super::attempts::{Attempts, Running};
+use super::graph::{Graph, StageState};
 use crate::Time;
 use crate::owner::Shared;
 
 /// A reader that waits says so every second.
 pub(in crate::owner) const READER_GONE_AFTER: Duration = Duration::from_secs(3);
 const LEAST_GRANT_BYTES: u64 = 1 << 20;
+
+/// Says how far a worker's attempt may get, in bytes.
+pub(super) type Grant = (AttemptId, NodeId, u64);
+
+pub(super) struct View<'a> {
+    now: Time,
+    slots: u32,
+    limit_bytes: Option<u64>,
+    result: Option<&'a StageState>,
+    attempts: &'a Attempts,
+}
+
+impl<'a> View<'a> {
+    pub fn new(shared: &Shared, acceptance: &Acceptance, graph: &'a Graph, attempts: &'a Attempts) -> Self {
+        let (slots, limit_bytes) = (shared.fleet.placement.slots(), acceptance.context.limits.unread_bytes);
+        Self { now: shared.now, slots, limit_bytes, result: graph.result(), attempts }
+    }
+
+    /// Written by finished and running attempts, but for what earlier owners have published.
+    pub fn result_bytes(&self) -> u64 {
+        self.result.map_or(0, |result| result.tally().profile().bytes) + self.attempts.counted().result_bytes
+    }
+
+    fn result_attempts(&self) -> impl Iterator<Item = (AttemptId, &Running)> {
+        self.result.into_iter().flat_map(|result| self.attempts.of_stage(result.id()))
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Flow {
@@ -106,63 +133,48 @@ impl Flow {
     fn allowed(&self, id: AttemptId, attempt: &Running) -> u64 {
         self.allowed_bytes.get(&id).copied().unwrap_or(attempt.metrics.result_bytes)
     }
-}
-
-impl Query {
-    pub fn handle_reader(&mut self, shared: &Shared, page: u64) {
-        self.flow.note_asked(shared.now, page);
-    }
 
     /// The attempt has been handed back, and is still on the books.
-    pub(super) fn shelve_if_paused(&mut self, id: AttemptId) {
-        let paused = self.result_attempts().find(|(its, attempt)| *its == id && attempt.paused);
-        let Some(written_bytes) = paused.map(|(_, attempt)| attempt.metrics.result_bytes) else { return };
-        self.flow.is_shelved |= self.room_bytes() == Some(0);
-        let most_bytes = self.flow.shelved_bytes.entry(id.task.index).or_default();
-        *most_bytes = written_bytes.max(*most_bytes);
+    pub fn shelve_if_paused(&mut self, view: &View<'_>, id: AttemptId) {
+        let Some((_, attempt)) = view.result_attempts().find(|(its, it)| *its == id && it.paused) else { return };
+        self.is_shelved |= self.room_bytes(view) == Some(0);
+        let most_bytes = self.shelved_bytes.entry(id.task.index).or_default();
+        *most_bytes = attempt.metrics.result_bytes.max(*most_bytes);
     }
 
-    /// Written by finished and running attempts, but for what earlier owners have published.
-    pub(super) fn result_bytes(&self) -> u64 {
-        self.graph.result().map_or(0, |result| result.tally().profile().bytes) + self.attempts.counted().result_bytes
+    fn room_bytes(&self, view: &View<'_>) -> Option<u64> {
+        let unread = || (self.inherited_bytes + view.result_bytes()).saturating_sub(self.read_bytes());
+        view.limit_bytes.map(|limit| if self.is_shelved { 0 } else { limit.saturating_sub(unread()) })
     }
 
-    fn room_bytes(&self) -> Option<u64> {
-        let limit = self.context().limits.unread_bytes?;
-        let unread = (self.flow.inherited_bytes + self.result_bytes()).saturating_sub(self.flow.read_bytes());
-        Some(if self.flow.is_shelved { 0 } else { limit.saturating_sub(unread) })
-    }
-
-    /// What an attempt of the result stage may write at first, unless it should not start.
-    pub(super) fn first_allowance(&self, shared: &Shared, index: u32) -> Option<u64> {
-        let (Some(room), Some(result)) = (self.room_bytes(), self.graph.result()) else { return Some(u64::MAX) };
-        let at_once = (result.tasks().len() as u64).min(shared.fleet.placement.slots().into()).max(1);
-        let is_first = || self.result_attempts().all(|(id, _)| id.task.index >= index);
-        let is_awaited = self.flow.is_awaited(shared.now) && is_first();
-        let shelved_bytes = self.flow.shelved_bytes.get(&index).copied().filter(|_| is_awaited).unwrap_or(0);
+    /// What an attempt of the task may write at first, unless it should not start.
+    pub fn first_allowance(&self, view: &View<'_>, TaskId { stage, index }: TaskId) -> Option<u64> {
+        let result = view.result.filter(|result| result.id() == stage);
+        let Some((result, room)) = result.zip(self.room_bytes(view)) else { return Some(u64::MAX) };
+        let at_once = (result.tasks().len() as u64).min(view.slots.into()).max(1);
+        let is_awaited = self.is_awaited(view.now) && view.result_attempts().all(|(id, _)| id.task.index >= index);
+        let shelved_bytes = self.shelved_bytes.get(&index).copied().filter(|_| is_awaited).unwrap_or(0);
         (room > 0 || is_awaited)
             .then(|| (room / at_once / 2).max(LEAST_GRANT_BYTES).max(shelved_bytes.saturating_mul(2)))
     }
 
-    /// Whether only the reader can get the query going again.
-    pub(super) fn is_paused(&self, shared: &Shared) -> bool {
-        let is_full = || self.room_bytes().is_some_and(|room| room == 0 || !self.attempts.is_empty());
-        self.graph.result().is_some_and(|result| self.next_stage().is_none_or(|next| next.id() == result.id()))
-            && self.attempts.iter().all(|(_, attempt)| attempt.paused)
-            && !self.flow.is_awaited(shared.now)
-            && is_full()
+    /// Whether nothing of the result can go on until its reader comes.
+    pub fn waits_for_reader(&self, view: &View<'_>) -> bool {
+        view.attempts.iter().all(|(_, attempt)| attempt.paused)
+            && !self.is_awaited(view.now)
+            && self.room_bytes(view).is_some_and(|room| room == 0 || !view.attempts.is_empty())
     }
 
-    pub(super) fn grant_allowances(&mut self, shared: &mut Shared) {
-        let Some(limit) = self.context().limits.unread_bytes.filter(|_| self.graph.result().is_some()) else { return };
-        self.flow.allowed_bytes.retain(|&id, _| self.attempts.of(id.task).any(|(running, _)| *running == id));
-        let left = |id, attempt: &Running| self.flow.allowed(id, attempt).saturating_sub(attempt.metrics.result_bytes);
-        let promised = self.result_attempts().map(|(id, attempt)| left(id, attempt)).fold(0, u64::saturating_add);
-        let (mut spare, mut grants) = (self.room_bytes().unwrap_or(0).saturating_sub(promised), Vec::new());
-        let awaited = self.result_attempts().next().map(|(id, _)| id.task).filter(|_| self.flow.is_awaited(shared.now));
+    pub fn grant(&mut self, view: &View<'_>) -> Vec<Grant> {
+        let Some(limit) = view.limit_bytes.filter(|_| view.result.is_some()) else { return Vec::new() };
+        self.allowed_bytes.retain(|&id, _| view.attempts.get(id).is_some());
+        let left = |id, attempt: &Running| self.allowed(id, attempt).saturating_sub(attempt.metrics.result_bytes);
+        let promised = view.result_attempts().map(|(id, attempt)| left(id, attempt)).fold(0, u64::saturating_add);
+        let (mut spare, mut grants) = (self.room_bytes(view).unwrap_or(0).saturating_sub(promised), Vec::new());
+        let awaited = view.result_attempts().next().map(|(id, _)| id.task).filter(|_| self.is_awaited(view.now));
         let lead = limit.max(LEAST_GRANT_BYTES);
-        for (id, attempt) in self.result_attempts() {
-            let (allowed, left) = (self.flow.allowed(id, attempt), left(id, attempt));
+        for (id, attempt) in view.result_attempts() {
+            let (allowed, left) = (self.allowed(id, attempt), left(id, attempt));
             let more = match () {
                 () if Some(id.task) == awaited && left < lead / 2 => lead - left,
                 // It will soon have used it up.
@@ -174,24 +186,14 @@ impl Query {
                 grants.push((id, attempt.worker, allowed.max(attempt.metrics.result_bytes).saturating_add(more)));
             }
         }
-        for (id, worker, bytes) in grants {
-            self.flow.allowed_bytes.insert(id, bytes);
-            self.orders.allow(&mut shared.fleet, worker, id, bytes);
-        }
+        self.allowed_bytes.extend(grants.iter().map(|&(id, _, bytes)| (id, bytes)));
+        grants
     }
 
-    /// A grant may have been lost with a session, or have come before its attempt had started.
-    pub(super) fn repeat_grants(&self, shared: &mut Shared) {
-        for (id, attempt) in self.result_attempts().filter(|(_, attempt)| attempt.paused) {
-            let allowed = self.flow.allowed(id, attempt);
-            if allowed > attempt.metrics.result_bytes {
-                self.orders.allow(&mut shared.fleet, attempt.worker, id, allowed);
-            }
-        }
-    }
-
-    fn result_attempts(&self) -> impl Iterator<Item = (AttemptId, &Running)> {
-        let result = self.graph.result().map(|result| result.id());
-        self.attempts.iter().filter(move |(id, _)| Some(id.task.stage) == result)
+    /// Returns the grants that paused attempts have not used. One may have been lost with a session, or have come too early.
+    pub fn unused_grants(&self, view: &View<'_>) -> Vec<Grant> {
+        let unused =
+            view.result_attempts().filter(|&(id, it)| it.paused && self.allowed(id, it) > it.metrics.result_bytes);
+        unused.map(|(id, attempt)| (id, attempt.worker, self.allowed(id, attempt))).collect()
     }
 }

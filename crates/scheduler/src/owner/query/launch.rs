@@ -9,7 +9,7 @@ use super::graph::{StageState, UnderWay};
 use super::placing::Placing;
 use super::speculation::{Cutting, Decision, View};
 use super::waits::MANY_TAKEOVERS;
-use super::{Phase, Query, routes};
+use super::{Phase, Query, limits, overlap, routes, zone};
 use crate::owner::Shared;
 use crate::{Event, Sabotage, Time};
 
@@ -34,13 +34,14 @@ impl Query {
         }
         let ready =
             self.graph.stages().iter().filter(|stage| !stage.need().pending().is_empty() && self.is_ready(stage));
-        ready.clone().find(|stage| !self.is_early(stage.id())).or_else(|| ready.clone().next())
+        ready.clone().find(|stage| !overlap::is_early(&self.graph, stage.id())).or_else(|| ready.clone().next())
     }
 
     fn is_ready(&self, stage: &StageState) -> bool {
         let is_written = |position| self.writer.is_written(position);
         let is_chosen = |input: &StageState| !input.is_volatile() || input.chosen_at().is_some_and(is_written);
-        let is_readable = |input: &StageState| input.is_readable() || self.may_read_early(stage, input);
+        let is_readable =
+            |input: &StageState| input.is_readable() || self.overlap.may_read_early(stage, input, self.lane());
         is_written(stage.defined_at())
             && !self.postponed.contains(&stage.id())
             && !stage.inquiry.holds_up_stage()
@@ -51,9 +52,8 @@ impl Query {
     /// Returns whether there was a task to start and a worker to take it.
     pub fn launch_one(&mut self, shared: &mut Shared) -> bool {
         let Some(stage) = self.next_stage().filter(|stage| self.poison_allows(shared.now, stage)) else { return false };
-        let stage = stage.id();
-        self.settle_in_zone(shared, stage);
-        let stage = &self.graph[stage];
+        let (stage, work_us, work_left_us) = (&self.graph[stage.id()], self.workload.work_us(), self.work_left_us());
+        self.zoning.review(shared, &zone::View { next: stage, used: self.orders.workers(), work_us, work_left_us });
         let rebuild = self.is_rebuild(stage);
         let next = stage.need().pending()[0];
         let first = stage.task(next);
@@ -83,7 +83,7 @@ impl Query {
         if reserved.len() >= most_readers(shared) {
             return false;
         }
-        let (zone, lane, is_early) = (self.zone_for(stage), self.lane(), self.is_early(stage.id()));
+        let (zone, lane, is_early) = (self.zoning.of(stage), self.lane(), overlap::is_early(&self.graph, stage.id()));
         for (worker, scans) in self.homes.take_forecasts(&shared.fleet.placement, zone) {
             self.orders.read_ahead(&mut shared.fleet, worker, self.acceptance.context.clone(), scans);
         }
@@ -134,7 +134,7 @@ impl Query {
                 stage,
                 attempts: &self.attempts,
                 estimator: self.speculation.estimator(&shared.fleet, stage),
-                zone: self.zone_for(stage),
+                zone: self.zoning.of(stage),
                 has_all_inputs: self.graph.has_all_inputs(id),
                 is_awaited: self.attempts.iter().next_back().is_some_and(|(last, _)| last.task.stage > id),
                 may_relaunch: self.poison.allows_launch(shared.now, is_rebuild)
@@ -166,7 +166,7 @@ impl Query {
     }
 
     fn allowance(&self, shared: &Shared, task: TaskId) -> Option<u64> {
-        if self.graph[task.stage].is_result() { self.first_allowance(shared, task.index) } else { Some(u64::MAX) }
+        self.flow.first_allowance(&self.flow_view(shared), task)
     }
 
     /// Whether attempts under way may be waiting for the next task to be launched.
@@ -192,7 +192,7 @@ impl Query {
         let id = self.attempts.name(task, self.epoch());
         self.poison.note_launch(shared.now, self.has_finished(task));
         self.speculation.note_launch(task, piece);
-        self.note_reader(task.stage);
+        self.usages.note_reader(&self.graph, task.stage);
         self.send_locations(shared, task.stage, worker);
         self.flow.note_launch(id, allowed_result_bytes);
         let mut launch = Launch { allowed_result_bytes, ..self.describe(shared, id, piece, worker, rebuild) };
@@ -201,10 +201,10 @@ impl Query {
         let view =
             routes::View { fleet: &shared.fleet, graph: &self.graph, attempts: &self.attempts, merge_above_holders };
         launch.relays = self.routes.choose(&view, task, &launch.task.reads, worker);
-        if self.is_early(task.stage) {
+        if overlap::is_early(&self.graph, task.stage) {
             shared.counters.count(Event::EarlyLaunched);
             if Sabotage::Overlap.is_on(shared.settings.sabotage) {
-                self.leave_out_unfinished(task.stage, &mut launch.task);
+                overlap::leave_out_unfinished(&self.graph, task.stage, &mut launch.task);
             }
         }
         if launch.standing.lane == Lane::Long {
@@ -235,7 +235,14 @@ impl Query {
                 .spend(stage.tally().mean_bytes() / u64::from(piece.map_or(1, |_| stage.pieces_of(task.index))));
         }
         let rerun = stage.launch(task.index, piece, self.recorder.age_ms(shared.now));
-        self.attempts.start(&mut shared.fleet, (id, piece), worker, shared.now, rerun, self.is_counted(task));
+        self.attempts.start(
+            &mut shared.fleet,
+            (id, piece),
+            worker,
+            shared.now,
+            rerun,
+            self.usages.is_counted(&self.graph, task),
+        );
         self.note_wait(shared);
         id
     }
@@ -263,6 +270,8 @@ impl Query {
         let save_first = self.context().durability == Durability::WriteThrough
             || stage.exchange.saves_first()
             || self.choices(shared).saves_before_report(stage, id.task.index);
+        let time_left = limits::run_time(&self.context().limits, &shared.settings)
+            .saturating_sub(self.recorder.run_time(shared.now, shared.skew));
         let mut task = definition.tasks[id.task.index as usize].clone();
         if piece == Some(0) && Sabotage::Pieces.is_on(shared.settings.sabotage) {
             task.division.pieces *= 2;
@@ -291,8 +300,8 @@ impl Query {
             breadth: stage.tasks().len().min(shared.fleet.placement.workers()) as u32,
             standing: self.workload.standing(shared, stage),
             waits_for_store: self.workload.waits_for_store(stage.id()),
-            time_left_ms: self.time_left(shared).as_millis() as u64,
-            unlogged_usage: self.unlogged_usage_before(stage.id()),
+            time_left_ms: time_left.as_millis() as u64,
+            unlogged_usage: self.usages.unlogged(&self.graph.stages()[..stage.id().index()], &self.writer),
         }
     }
 }

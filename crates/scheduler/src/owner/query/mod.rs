@@ -19,6 +19,9 @@
 //! | `refusals` | Which saved outputs the store will not give, and how long to wait for them |
 //! | `search` | What the store has that nobody has told of |
 //! | `planning` | When more stages are defined |
+//! | `overlap` | Which stages start before their inputs have finished |
+//! | `zone` | In which zone its shuffles stay |
+//! | `usage`, `limits` | What it has used, and whether that is more than it may |
 //! | `pages` | When pages are published |
 //! | `commit` | How far a write is from being in its table |
 //! | `flow` | How far the result is ahead of its reader |
@@ -37,11 +40,8 @@
 //! | `settling` | In what order do the parts take their turns? |
 //! | `tracing` | What follows from a pass of lineage? |
 //! | `launch`, `placing` | Which task starts next, and where? |
-//! | `overlap` | Which stages start before their inputs have finished? |
-//! | `zone` | In which zone do its shuffles stay? |
 //! | `riding` | Which tasks start out of turn, beside another query's that fetches the same bytes? |
 //! | `outcomes` | What happens when an attempt ends? |
-//! | `limits` | Has it used more than it may? |
 //! | `loss` | What is lost when a worker or an output goes? |
 //! | `slow_holders` | Are a slow worker's outputs saved, made again or left where they are? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
@@ -97,7 +97,6 @@ mod zone;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use holdfast_protocol::{
     Acceptance, Entry, Epoch, Forecast, Lane, NodeId, PlanStep, QueryContext, QueryError, QueryId, QueryLog, Reprieve,
@@ -117,6 +116,7 @@ use self::homes::Homes;
 use self::latency::Latency;
 pub(super) use self::loss::Churn;
 use self::orders::Orders;
+use self::overlap::Overlap;
 use self::pages::Publication;
 use self::planning::Planning;
 use self::recorder::ProfileRecorder;
@@ -133,9 +133,8 @@ use self::waits::RecordedWaits;
 use self::workload::Workload;
 pub(super) use self::writer::Standing;
 use self::writer::Writer;
-use self::zone::Spread;
+use self::zone::Zoning;
 use super::attribution::PoisonBackoff;
-use super::placement::ZoneId;
 use super::{AppendOutcome, Shared};
 use crate::Time;
 
@@ -192,10 +191,8 @@ pub(super) struct Query {
     workload: Workload,
     /// The slots that the fleet had when this owner got the query.
     first_slots: u32,
-    zone: Option<ZoneId>,
-    spread: Spread,
-    /// A copy of the setting.
-    overlap_after: Duration,
+    zoning: Zoning,
+    overlap: Overlap,
     /// The stages that wait while a large shuffle of another branch is read.
     postponed: BTreeSet<StageId>,
     latency: Latency,
@@ -244,9 +241,8 @@ impl Query {
             workload: Workload::new(shared, &log.acceptance),
             postponed: BTreeSet::new(),
             first_slots: shared.fleet.placement.slots(),
-            zone: None,
-            spread: Spread::default(),
-            overlap_after: shared.settings.overlap_after,
+            zoning: Zoning::default(),
+            overlap: Overlap { least_task: shared.settings.overlap_after },
             latency: Latency::new(recorder.accepted(), if epoch.is_first() { Wait::Planning } else { Wait::Takeover }),
             recorder,
         };
@@ -289,6 +285,10 @@ impl Query {
             self.confirm_ownership();
         }
         self.note_wait(shared);
+    }
+
+    pub fn handle_reader(&mut self, shared: &Shared, page: u64) {
+        self.flow.note_asked(shared.now, page);
     }
 
     pub fn handle_planned(&mut self, shared: &Shared, number: u32, result: Result<PlanStep, QueryError>) {

@@ -8,6 +8,7 @@ use holdfast_protocol::{
 };
 
 use super::exchange::{Delivery, Winner};
+use super::flow::Grant;
 use crate::Event;
 use crate::owner::Shared;
 use crate::owner::fleet::Fleet;
@@ -108,8 +109,10 @@ impl Orders {
         fleet.send(worker, ToWorker::Demote { query: self.query.clone(), epoch: self.epoch });
     }
 
-    pub fn allow(&self, fleet: &mut Fleet, worker: NodeId, attempt: AttemptId, result_bytes: u64) {
-        fleet.send(worker, ToWorker::Allow { query: self.query.clone(), epoch: self.epoch, attempt, result_bytes });
+    pub fn allow(&self, fleet: &mut Fleet, grants: Vec<Grant>) {
+        for (attempt, worker, result_bytes) in grants {
+            fleet.send(worker, ToWorker::Allow { query: self.query.clone(), epoch: self.epoch, attempt, result_bytes });
+        }
     }
 
     pub fn discard(&self, fleet: &mut Fleet, worker: NodeId, attempts: Vec<AttemptId>) {

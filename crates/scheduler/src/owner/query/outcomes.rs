@@ -10,7 +10,7 @@ use holdfast_protocol::{
 use super::attempts::Running;
 use super::exchange::Winner;
 use super::stall::{Repair, patience_with_store};
-use super::{Phase, Query, hangs};
+use super::{Phase, Query, flow, hangs};
 use crate::owner::attribution::{Decision, View, is_disk_fault, unconfirmed};
 use crate::owner::health::Concern;
 use crate::owner::{Action, Shared};
@@ -71,7 +71,9 @@ impl Query {
         if let Some((before, metrics)) = self.attempts.note_metrics(shared, id, worker, metrics) {
             self.workload.note(id.task.stage, before.metrics, metrics);
             self.speculation.note_progress(shared, id.task.stage, worker, metrics.minus(before.metrics));
-            self.note_report(worker, id.task, metrics);
+            // This takes a pass over all attempts.
+            let on_worker = self.context().limits.worker_memory_bytes.map_or(0, |_| self.attempts.memory_on(worker));
+            self.usages.note_report(&self.graph, &self.attempts, id.task, metrics, on_worker);
             self.recorder.bill(metrics.minus(before.metrics), shared.fleet.is_on_demand(worker));
             self.latency
                 .note(self.as_shown(id.task.stage, before.started, metrics.minus(before.metrics)), before.rerun);
@@ -108,7 +110,7 @@ impl Query {
         let own = self.attempts.get(id).filter(|_| id.attempt.epoch == self.epoch());
         output.metrics =
             believable(output.metrics, own.map(|it| shared.now - it.started), self.recorder.age(shared.now));
-        self.inherit_usage(&output.unlogged_usage);
+        self.usages.inherit(&self.graph, &mut self.attempts, &output.unlogged_usage);
         self.usages.note_shared_build(id.task.stage, output.metrics);
         let wins = self.graph.lacks(id.task, output.piece, &shared.fleet) && {
             let stage = &self.graph[id.task.stage];
@@ -166,7 +168,7 @@ impl Query {
         }
         let is_complete = piece.is_none() || stage.task(id.task.index).is_available(&shared.fleet);
         // What a successor adopts or makes again, an earlier owner may have counted.
-        if is_complete && !is_rebuild && self.tasks_finished() > self.recorder.base().tasks_finished {
+        if is_complete && !is_rebuild && self.usages.tasks_finished(&self.graph) > self.recorder.base().tasks_finished {
             self.stall.note_progress(shared.now);
             if self.phase == Phase::Running {
                 self.probation.end(&mut self.writer);
@@ -176,7 +178,7 @@ impl Query {
         }
         if is_complete {
             self.note_success(shared, id.task, holder, is_rebuild);
-        } else if self.is_counted(id.task) {
+        } else if self.usages.is_counted(&self.graph, id.task) {
             self.attempts.mark_counted(id.task);
         }
         if self.graph.winner(id).is_some_and(Winner::is_saved) {
@@ -251,7 +253,7 @@ impl Query {
             self.graph[id.task.stage].note_lost_attempt(id.task.index);
         }
         if returned {
-            self.shelve_if_paused(id);
+            self.flow.shelve_if_paused(&flow::View::new(shared, &self.acceptance, &self.graph, &self.attempts), id);
         }
         self.write_off(shared, id, if returned { AttemptEnd::Returned } else { AttemptEnd::Failed });
         let retries = self.graph[id.task.stage].retries(id.task.index);

@@ -11,61 +11,57 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{Lane, StageId, Task, TaskMetrics};
+use holdfast_protocol::{Lane, StageId, Task};
 
-use super::Query;
-use super::graph::StageState;
-use crate::Time;
+use super::attempts::Attempts;
+use super::graph::{Graph, StageState};
 
 /// A stage is nearly done when so many of a hundred of its tasks have finished, and all the others are under way.
 const LEAST_PERCENT_FINISHED: u64 = 66;
 /// A task that has already taken this many times the mean CPU time may hold a hot key, and its output could be of any size.
 const MOST_TIMES_THE_MEAN: u64 = 8;
 
-impl Query {
-    /// Dashboards and short tasks leave a short tail, which is not worth a further step of planning and a patch for each output.
-    fn is_nearly_done(&self, stage: &StageState) -> bool {
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Overlap {
+    /// Shorter tasks leave a short tail, which is not worth a further step of planning and a patch for each output.
+    pub least_task: Duration,
+}
+
+impl Overlap {
+    fn is_nearly_done(self, stage: &StageState, lane: Lane) -> bool {
         let (tally, profile) = (stage.tally(), stage.tally().profile());
         !tally.has_finished()
             && !stage.is_volatile()
-            && self.lane() != Lane::Dashboard
+            && lane != Lane::Dashboard
             && stage.need().pending().is_empty()
             && u64::from(profile.tasks_finished) * 100 >= u64::from(profile.tasks) * LEAST_PERCENT_FINISHED
-            && tally.mean_run_us().is_some_and(|us| Duration::from_micros(us) >= self.overlap_after)
+            && tally.mean_run_us().is_some_and(|us| Duration::from_micros(us) >= self.least_task)
     }
 
     /// Whether the stage's finished tasks are a fair guide to the sizes of the others.
-    pub(super) fn can_be_estimated(&self, id: StageId) -> bool {
-        let profile = self.graph[id].tally().profile();
+    pub fn can_estimate(self, stage: &StageState, attempts: &Attempts) -> bool {
+        let profile = stage.tally().profile();
         let most_cpu_us = profile.metrics.cpu_us / u64::from(profile.tasks_finished.max(1)) * MOST_TIMES_THE_MEAN;
-        self.is_nearly_done(&self.graph[id])
-            && self.attempts.iter().all(|(it, attempt)| it.task.stage != id || attempt.metrics.cpu_us <= most_cpu_us)
+        self.is_nearly_done(stage, attempts.lane())
+            && attempts.of_stage(stage.id()).all(|(_, attempt)| attempt.metrics.cpu_us <= most_cpu_us)
     }
 
     /// Whether tasks of `reader` may start although `input` has not finished.
-    pub(super) fn may_read_early(&self, reader: &StageState, input: &StageState) -> bool {
-        self.is_nearly_done(input) && !is_broadcast(reader, input)
+    pub fn may_read_early(self, reader: &StageState, input: &StageState, lane: Lane) -> bool {
+        self.is_nearly_done(input, lane) && !is_broadcast(reader, input)
     }
+}
 
-    /// Whether a task of this stage would start before all of its inputs have finished once.
-    pub(super) fn is_early(&self, stage: StageId) -> bool {
-        self.graph.inputs(stage).any(|input| !input.is_readable())
-    }
+/// Whether a task of this stage would start before all of its inputs have finished once.
+pub(super) fn is_early(graph: &Graph, stage: StageId) -> bool {
+    graph.inputs(stage).any(|input| !input.is_readable())
+}
 
-    /// What an attempt has waited for, as people are to see it. One that started early has not been waiting for a recovery.
-    pub(super) fn as_shown(&self, stage: StageId, started: Time, metrics: TaskMetrics) -> TaskMetrics {
-        let started_ms = self.recorder.age_ms(started);
-        let was_unfinished = |input: &StageState| input.tally().profile().finished_ms.is_none_or(|ms| ms > started_ms);
-        let started_early = !self.was_taken_over() && self.graph.inputs(stage).any(was_unfinished);
-        if started_early { TaskMetrics { blocked_us: 0, ..metrics } } else { metrics }
-    }
-
-    /// What would happen if a reader that starts early took what is there for all that there is.
-    pub(super) fn leave_out_unfinished(&self, stage: StageId, task: &mut Task) {
-        for (input, read) in self.graph.inputs(stage).zip(&mut task.reads) {
-            let unfinished = read.producers.clone().find(|&index| !input.task(index).has_finished());
-            read.producers.end = unfinished.unwrap_or(read.producers.end);
-        }
+/// What would happen if a reader that starts early took what is there for all that there is.
+pub(super) fn leave_out_unfinished(graph: &Graph, stage: StageId, task: &mut Task) {
+    for (input, read) in graph.inputs(stage).zip(&mut task.reads) {
+        let unfinished = read.producers.clone().find(|&index| !input.task(index).has_finished());
+        read.producers.end = unfinished.unwrap_or(read.producers.end);
     }
 }
 

@@ -67,8 +67,7 @@ impl Query {
             self.writer.push(Entry::Published(segments));
             // A successor learns the size of these pages nowhere else.
             self.writer.push(Entry::Progress(self.stats()));
-            self.record_finished_stages();
-            self.record_published_usage();
+            self.usages.record_published(&self.graph, &mut self.writer);
         }
     }
 

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use holdfast_protocol::{Entry, ErrorCode, PlanStep, QueryError, Repeatability, Sink, Stage, StageId};
+use holdfast_protocol::{
+    Acceptance, Entry, ErrorCode, PlanStep, QueryError, QueryId, Repeatability, Sink, Stage, StageId,
+};
 
-use super::Query;
 use super::graph::Graph;
 use super::writer::Writer;
 use crate::Sabotage;
@@ -21,30 +22,29 @@ pub(super) struct Planning {
     estimated: BTreeSet<StageId>,
 }
 
-impl Query {
-    /// Asks for the next step, if a stage that the planner waits for has finished or is nearly done.
-    pub(super) fn ask_planner(&mut self, shared: &mut Shared) {
-        let Some(latest) = self.planning.latest.clone().filter(|_| !self.planning.is_under_way()) else { return };
-        let has_finished = |stage: &StageId| self.graph[*stage].tally().has_finished();
-        let is_news = |stage: &&StageId| !self.planning.estimated.contains(stage) && self.can_be_estimated(**stage);
-        let estimated: Vec<_> = latest.awaited.iter().filter(is_news).copied().collect();
-        if estimated.is_empty() && !latest.awaited.iter().any(has_finished) {
-            return;
-        }
-        let finished: BTreeSet<_> = self.planning.open().filter(has_finished).collect();
-        shared.act(Action::Plan {
-            query: self.id().clone(),
-            step: self.planning.steps,
-            plan: self.acceptance.plan.clone(),
-            progress: latest.progress.clone(),
-            finished: finished.iter().chain(&estimated).map(|&stage| self.graph[stage].sizes()).collect(),
-        });
-        self.planning.told = Some(finished.into_iter().collect());
-        self.planning.estimated.extend(estimated);
-    }
-}
-
 impl Planning {
+    /// Returns a request for the next step, if a stage that the planner waits for has finished or `can_estimate` its sizes.
+    pub fn ask(
+        &mut self,
+        (query, acceptance): (&QueryId, &Acceptance),
+        graph: &Graph,
+        can_estimate: impl Fn(StageId) -> bool,
+    ) -> Option<Action> {
+        let latest = self.latest.clone().filter(|_| !self.is_under_way())?;
+        let has_finished = |stage: &StageId| graph[*stage].tally().has_finished();
+        let is_news = |stage: &StageId| !self.estimated.contains(stage) && can_estimate(*stage);
+        let estimated: Vec<_> = latest.awaited.iter().copied().filter(is_news).collect();
+        if estimated.is_empty() && !latest.awaited.iter().any(has_finished) {
+            return None;
+        }
+        let told = Vec::from_iter(BTreeSet::from_iter(self.open().filter(has_finished)));
+        let finished = told.iter().chain(&estimated).map(|&stage| graph[stage].sizes()).collect();
+        self.told = Some(told);
+        self.estimated.extend(estimated);
+        let (plan, progress) = (acceptance.plan.clone(), latest.progress.clone());
+        Some(Action::Plan { query: query.clone(), step: self.steps, plan, progress, finished })
+    }
+
     pub fn is_under_way(&self) -> bool {
         self.told.is_some()
     }

@@ -37,7 +37,7 @@ impl Query {
         let is_fresh = !stage.task(task.index).was_launched() && !stage.task(task.index).has_finished();
         let is_plain = !stage.is_result() && !self.is_rebuild(stage) && !self.search.awaits_listing();
         let competes = self.priority(shared).is_some() && self.poison.allows_launch(shared.now, false);
-        let is_near = shared.fleet.placement.is_in(worker, self.zone_for(stage));
+        let is_near = shared.fleet.placement.is_in(worker, self.zoning.of(stage));
         if is_fresh && is_plain && competes && is_near && stage.need().pending().binary_search(&task.index).is_ok() {
             let id = self.launch(shared, (task, None), worker, false, u64::MAX);
             self.attempts.mark_rider(&mut shared.fleet, id);

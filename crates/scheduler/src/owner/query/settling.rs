@@ -1,6 +1,6 @@
 //! The order in which a query's parts take their turns: with each tick, each second, and after any event.
 
-use super::{Phase, Query, hangs};
+use super::{Phase, Query, flow, hangs};
 use crate::owner::Shared;
 
 impl Query {
@@ -9,7 +9,8 @@ impl Query {
         if self.phase == Phase::Running {
             self.graph.handle_tick(shared.now);
             self.search.handle_tick(shared.now, self.adoption.time_at_stake(self.recorder.age(shared.now)));
-            self.grant_allowances(shared);
+            let grants = self.flow.grant(&flow::View::new(shared, &self.acceptance, &self.graph, &self.attempts));
+            self.orders.allow(&mut shared.fleet, grants);
             self.check_progress(shared);
         }
     }
@@ -21,7 +22,8 @@ impl Query {
             if let Some(error) = hangs::review(shared, &self.attempts, &mut self.graph) {
                 self.stall.note_trouble(error);
             }
-            self.repeat_grants(shared);
+            let grants = self.flow.unused_grants(&self.flow_view(shared));
+            self.orders.allow(&mut shared.fleet, grants);
             self.insure_choices(shared);
             self.relieve_slow_holders(shared);
             self.replace_doomed(shared);
@@ -51,7 +53,9 @@ impl Query {
             self.inform_adopted(shared);
             self.start_restores(shared, false);
             self.send_patches(shared);
-            self.ask_planner(shared);
+            let can_estimate = |stage| self.overlap.can_estimate(&self.graph[stage], &self.attempts);
+            let request = self.planning.ask((self.orders.query(), &self.acceptance), &self.graph, can_estimate);
+            request.into_iter().for_each(|request| shared.act(request));
             self.review_standing(shared);
             self.offer_scans(shared);
             self.publish(shared);

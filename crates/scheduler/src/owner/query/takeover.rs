@@ -88,7 +88,7 @@ impl Query {
         };
         if (due.lists_saves && self.record_saved(is_hard_to_find)) || due.has_progress {
             self.writer.push(Entry::Progress(self.stats()));
-            self.record_finished_stages();
+            self.usages.record_finished_stages(&self.graph, &mut self.writer);
             self.record_releases(shared);
             self.checkpoints.note_written(shared.now);
         }
@@ -312,11 +312,18 @@ impl Query {
                 return self.orders.discard(&mut shared.fleet, worker, vec![id]);
             }
             shared.counters.count(Event::AttemptAdopted);
-            self.note_reader(id.task.stage);
+            self.usages.note_reader(&self.graph, id.task.stage);
             if piece.is_some() {
                 self.graph[id.task.stage].cut(id.task.index);
             }
-            self.attempts.start(&mut shared.fleet, (id, piece), worker, shared.now, false, self.is_counted(id.task));
+            self.attempts.start(
+                &mut shared.fleet,
+                (id, piece),
+                worker,
+                shared.now,
+                false,
+                self.usages.is_counted(&self.graph, id.task),
+            );
         }
         self.graph.open_inputs(id.task.stage);
         self.adoption.uninformed.insert((id.task.stage, worker));

@@ -125,7 +125,8 @@ impl Query {
     /// `is_review` also has the restores that are late raced, which takes a pass over all that are under way.
     pub(super) fn start_restores(&mut self, shared: &mut Shared, is_review: bool) {
         let reserved = self.reserved_links(shared);
-        let view = restores::View { attempts: &self.attempts, postponed: &self.postponed, zone: self.zone, reserved };
+        let view =
+            restores::View { attempts: &self.attempts, postponed: &self.postponed, zone: self.zoning.home(), reserved };
         self.restorer.start(shared, &mut self.graph, &view, &mut self.orders);
         if is_review {
             self.restorer.race_late(shared, &mut self.graph, &view, &mut self.orders);
@@ -134,7 +135,7 @@ impl Query {
 
     pub(super) fn send_patches(&mut self, shared: &mut Shared) {
         for stage in self.graph.ids() {
-            if !self.holds_back_readers(stage) {
+            if !self.usages.holds_back_readers(&self.graph, stage, &mut self.writer) {
                 let patches = self.graph[stage].exchange.take_patch(shared, self.orders.epoch());
                 self.orders.locate(shared, patches);
             }

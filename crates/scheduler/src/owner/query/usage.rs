@@ -7,11 +7,13 @@
 //! A successor thus has them with whatever output spares it the stage.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
 
-use holdfast_protocol::{Entry, NodeId, QueryLog, StageId, TaskId, TaskMetrics, Usage};
+use holdfast_protocol::{Entry, QueryLog, StageId, TaskId, TaskMetrics, Usage};
 
-use super::Query;
-use super::graph::StageState;
+use super::attempts::Attempts;
+use super::graph::{Graph, StageState};
+use super::writer::Writer;
 
 #[derive(Debug)]
 pub(super) struct Usages {
@@ -83,96 +85,93 @@ impl Usages {
     fn inherited(&self, stage: &StageState) -> TaskMetrics {
         self.inherited.get(&stage.id()).copied().unwrap_or_default()
     }
-}
 
-impl Query {
     /// Only the figures of a [`Usage`] are whole.
-    pub(super) fn used(&self) -> TaskMetrics {
-        self.graph.stages().iter().fold(without_builds(self.attempts.counted()), |sum, stage| {
-            let sum = sum.plus(self.usages.inherited(stage));
-            if self.usages.is_settled(stage) { sum } else { sum.plus(self.usages.tallied(stage)) }
+    pub fn sum(&self, graph: &Graph, attempts: &Attempts) -> TaskMetrics {
+        graph.stages().iter().fold(without_builds(attempts.counted()), |sum, stage| {
+            let sum = sum.plus(self.inherited(stage));
+            if self.is_settled(stage) { sum } else { sum.plus(self.tallied(stage)) }
         })
     }
 
-    pub(super) fn tasks_finished(&self) -> u64 {
+    pub fn tasks_finished(&self, graph: &Graph) -> u64 {
         let finished = |stage: &StageState| match stage.tally().profile() {
-            profile if self.usages.is_settled(stage) => profile.tasks,
-            profile if stage.is_result() => profile.tasks_finished + self.usages.inherited_published_tasks,
+            profile if self.is_settled(stage) => profile.tasks,
+            profile if stage.is_result() => profile.tasks_finished + self.inherited_published_tasks,
             profile => profile.tasks_finished,
         };
-        self.graph.stages().iter().map(|stage| u64::from(finished(stage))).sum()
+        graph.stages().iter().map(|stage| u64::from(finished(stage))).sum()
     }
 
-    /// Call it with each report, since an attempt's memory no longer counts once it has ended.
-    pub(super) fn note_report(&mut self, worker: NodeId, task: TaskId, metrics: TaskMetrics) {
-        self.usages.note_shared_build(task.stage, metrics);
-        let alone = if self.is_counted(task) { 0 } else { metrics.peak_memory_bytes };
-        let in_all = self.attempts.counted().peak_memory_bytes.max(alone);
-        self.usages.peak_memory_bytes = self.usages.peak_memory_bytes.max(in_all);
-        if self.context().limits.worker_memory_bytes.is_some() {
-            let on_worker = self.attempts.memory_on(worker).max(alone);
-            self.usages.peak_worker_memory_bytes = self.usages.peak_worker_memory_bytes.max(on_worker);
-        }
+    /// Call it with each report, since an attempt's memory no longer counts once it has ended. `on_worker` is what the
+    /// attempts that count hold on its worker.
+    pub fn note_report(
+        &mut self,
+        graph: &Graph,
+        attempts: &Attempts,
+        task: TaskId,
+        metrics: TaskMetrics,
+        on_worker: u64,
+    ) {
+        self.note_shared_build(task.stage, metrics);
+        let alone = if self.is_counted(graph, task) { 0 } else { metrics.peak_memory_bytes };
+        self.peak_memory_bytes = self.peak_memory_bytes.max(attempts.counted().peak_memory_bytes).max(alone);
+        self.peak_worker_memory_bytes = self.peak_worker_memory_bytes.max(on_worker).max(alone);
     }
 
     /// Whether the task has been counted already, so that a further attempt adds nothing.
-    pub(super) fn is_counted(&self, task: TaskId) -> bool {
-        let stage = &self.graph[task.stage];
-        stage.task(task.index).has_finished() || self.usages.is_settled(stage)
+    pub fn is_counted(&self, graph: &Graph, task: TaskId) -> bool {
+        graph[task.stage].task(task.index).has_finished() || self.is_settled(&graph[task.stage])
     }
 
-    pub(super) fn record_finished_stages(&mut self) {
-        let new = self.graph.stages().iter().filter(|stage| !self.usages.recorded.contains_key(&stage.id()));
-        let used: Vec<_> = new.filter_map(|stage| self.usages.of_finished(stage)).collect();
+    pub fn record_finished_stages(&mut self, graph: &Graph, writer: &mut Writer) {
+        let new = graph.stages().iter().filter(|stage| !self.recorded.contains_key(&stage.id()));
+        let used: Vec<_> = new.filter_map(|stage| self.of_finished(stage)).collect();
         if !used.is_empty() {
-            let position = self.writer.push(Entry::Used(used.clone()));
-            self.usages.recorded.extend(used.iter().map(|usage| (usage.stage, position)));
+            let position = writer.push(Entry::Used(used.clone()));
+            self.recorded.extend(used.iter().map(|usage| (usage.stage, position)));
         }
     }
 
-    /// Returns the sum of a stage that has finished, unless the log has it.
-    fn unlogged_usage(&self, stage: &StageState) -> Option<Usage> {
-        let is_logged = self.usages.recorded.get(&stage.id()).is_some_and(|&at| self.writer.is_written(at));
-        self.usages.of_finished(stage).filter(|_| !is_logged)
-    }
-
-    pub(super) fn unlogged_usage_before(&self, stage: StageId) -> Vec<Usage> {
-        self.graph.stages()[..stage.index()].iter().filter_map(|it| self.unlogged_usage(it)).collect()
+    /// Returns the sums of those stages that have finished, unless the log has them.
+    pub fn unlogged(&self, stages: &[StageState], writer: &Writer) -> Vec<Usage> {
+        let is_logged = |stage: &StageState| self.recorded.get(&stage.id()).is_some_and(|&at| writer.is_written(at));
+        stages.iter().filter(|stage| !is_logged(stage)).filter_map(|stage| self.of_finished(stage)).collect()
     }
 
     /// Takes the sums that an earlier owner's output carries.
-    pub(super) fn inherit_usage(&mut self, used: &[Usage]) {
+    pub fn inherit(&mut self, graph: &Graph, attempts: &mut Attempts, used: &[Usage]) {
         for usage in used {
-            let stage = self.graph.stages().get(usage.stage.index());
-            if stage.is_some_and(|stage| self.usages.of_finished(stage).is_none()) {
-                self.usages.inherited.insert(usage.stage, metrics_of(usage));
-                for id in self.attempts.select(|id, _| id.task.stage == usage.stage) {
-                    self.attempts.mark_counted(id.task);
+            if graph.stages().get(usage.stage.index()).is_some_and(|stage| self.of_finished(stage).is_none()) {
+                self.inherited.insert(usage.stage, metrics_of(usage));
+                for id in attempts.select(|id, _| id.task.stage == usage.stage) {
+                    attempts.mark_counted(id.task);
                 }
             }
         }
     }
 
     /// An attempt of this stage has been launched or adopted.
-    pub(super) fn note_reader(&mut self, stage: StageId) {
-        let unfinished = self.graph.inputs(stage).filter(|input| !input.tally().has_finished());
-        self.usages.read_early.extend(unfinished.map(StageState::id));
+    pub fn note_reader(&mut self, graph: &Graph, stage: StageId) {
+        self.read_early.extend(graph.inputs(stage).filter(|input| !input.tally().has_finished()).map(StageState::id));
     }
 
     /// Returns whether the stage's readers must wait for its sum to be logged, and sees to it that it is. Those that began
     /// early could otherwise finish without it.
-    pub(super) fn holds_back_readers(&mut self, stage: StageId) -> bool {
-        let holds = self.usages.read_early.contains(&stage) && self.unlogged_usage(&self.graph[stage]).is_some();
+    pub fn holds_back_readers(&mut self, graph: &Graph, stage: StageId, writer: &mut Writer) -> bool {
+        let holds =
+            self.read_early.contains(&stage) && !self.unlogged(slice::from_ref(&graph[stage]), writer).is_empty();
         if holds {
-            self.record_finished_stages();
+            self.record_finished_stages(graph, writer);
         }
         holds
     }
 
-    pub(super) fn record_published_usage(&mut self) {
-        let Some(result) = self.graph.result() else { return };
-        let published = self.usages.inherited(result).plus(self.usages.with_one_build(result, self.usages.published));
-        self.writer.push(Entry::Used(vec![usage(result, published)]));
+    pub fn record_published(&mut self, graph: &Graph, writer: &mut Writer) {
+        self.record_finished_stages(graph, writer);
+        let Some(result) = graph.result() else { return };
+        let published = self.inherited(result).plus(self.with_one_build(result, self.published));
+        writer.push(Entry::Used(vec![usage(result, published)]));
     }
 }
 

@@ -2,10 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use holdfast_protocol::{ErrorCode, Profile, QueryState, QueryStats, StageProfile, Wait};
+use holdfast_protocol::{
+    ErrorCode, Profile, QueryError, QueryState, QueryStats, StageId, StageProfile, TaskMetrics, Wait,
+};
 
+use super::graph::StageState;
 use super::latency::Activity;
-use super::{Phase, Query};
+use super::limits::{self, Used};
+use super::{Phase, Query, flow};
 use crate::Time;
 use crate::owner::{QueryView, Shared};
 
@@ -38,6 +42,14 @@ impl Query {
         }
     }
 
+    /// What an attempt has waited for, as people are to see it. One that started early has not been waiting for a recovery.
+    pub(super) fn as_shown(&self, stage: StageId, started: Time, metrics: TaskMetrics) -> TaskMetrics {
+        let started_ms = self.recorder.age_ms(started);
+        let was_unfinished = |input: &StageState| input.tally().profile().finished_ms.is_none_or(|ms| ms > started_ms);
+        let started_early = !self.was_taken_over() && self.graph.inputs(stage).any(was_unfinished);
+        if started_early { TaskMetrics { blocked_us: 0, ..metrics } } else { metrics }
+    }
+
     /// Over all stages.
     pub(super) fn sum(&self, of: fn(&StageProfile) -> u64) -> u64 {
         self.graph.stages().iter().map(|stage| of(stage.tally().profile())).sum()
@@ -55,11 +67,11 @@ impl Query {
     }
 
     pub(super) fn stats(&self) -> QueryStats {
-        let (base, used) = (*self.recorder.base(), self.used());
+        let (base, used) = (*self.recorder.base(), self.usages.sum(&self.graph, &self.attempts));
         // A successor may have yet to see again what earlier owners had counted, so it takes the larger figure.
         QueryStats {
             tasks: self.sum(|stage| stage.tasks.into()),
-            tasks_finished: self.tasks_finished().max(base.tasks_finished),
+            tasks_finished: self.usages.tasks_finished(&self.graph).max(base.tasks_finished),
             tasks_rerun: self.tasks_rerun(),
             attempts: self.attempts.total(),
             cpu_ms: (used.cpu_us / 1000).max(base.cpu_ms),
@@ -72,6 +84,32 @@ impl Query {
             published_bytes: base.published_bytes + self.flow.published_bytes(),
             ..base
         }
+    }
+
+    pub(super) fn passed_limit(&self, shared: &Shared) -> Option<QueryError> {
+        let (stats, sum) = (self.stats(), self.usages.sum(&self.graph, &self.attempts));
+        let used = Used {
+            run_ms: self.recorder.run_time(shared.now, shared.skew).as_millis() as u64,
+            execution_ms: self.recorder.execution_time(shared.now, shared.skew).as_millis() as u64,
+            cpu_ms: stats.cpu_ms,
+            // Kept partial results count as the scans that made them. The two figures of `stats` may be of different owners.
+            scan_bytes: stats.scanned_bytes.max(sum.scanned_bytes + sum.reused_bytes),
+            result_bytes: self.recorder.base().published_bytes + self.flow_view(shared).result_bytes(),
+            memory_bytes: self.usages.peak_memory_bytes,
+            worker_memory_bytes: self.usages.peak_worker_memory_bytes,
+        };
+        limits::check(&self.context().limits, &shared.settings, &used)
+            .or_else(|| limits::check_commit(self.graph.result().filter(|_| self.writes())?.tally().profile()))
+    }
+
+    /// Whether only the reader can get the query going again.
+    pub(super) fn is_paused(&self, shared: &Shared) -> bool {
+        self.graph.result().is_some_and(|result| self.next_stage().is_none_or(|next| next.id() == result.id()))
+            && self.flow.waits_for_reader(&self.flow_view(shared))
+    }
+
+    pub(super) fn flow_view(&self, shared: &Shared) -> flow::View<'_> {
+        flow::View::new(shared, &self.acceptance, &self.graph, &self.attempts)
     }
 
     /// There is none until the ledger has confirmed that the query is ours.

@@ -7,12 +7,11 @@
 //! A query that is too large for its zone *spans* them all, and its bill has the traffic. That buys time only where
 //! cores are idle, so on a busy fleet it takes a much larger query.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_protocol::StageId;
+use holdfast_protocol::NodeId;
 
-use super::Query;
 use super::graph::StageState;
 use crate::owner::Shared;
 use crate::owner::placement::{Placement, ZoneId};
@@ -39,7 +38,7 @@ const IDLE_FOR_PARTS: u32 = 20;
 
 /// How near a query is to spanning the zones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Spread {
+enum Spread {
     #[default]
     OthersBusy,
     OthersIdleSince(Time),
@@ -47,64 +46,78 @@ pub(super) enum Spread {
     Spanning,
 }
 
-impl Query {
-    /// Decides which zones the query may use. `next` is the stage that is about to be launched.
-    pub(super) fn settle_in_zone(&mut self, shared: &mut Shared, next: StageId) {
+/// What the choice of a zone sees of a query.
+pub(super) struct View<'a> {
+    /// The stage that is about to be launched.
+    pub next: &'a StageState,
+    /// The workers that the query has used.
+    pub used: &'a BTreeSet<NodeId>,
+    pub work_us: u64,
+    pub work_left_us: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Zoning {
+    home: Option<ZoneId>,
+    spread: Spread,
+}
+
+impl Zoning {
+    pub fn home(&self) -> Option<ZoneId> {
+        self.home
+    }
+
+    /// `None` if the stage's tasks may run anywhere.
+    pub fn of(&self, stage: &StageState) -> Option<ZoneId> {
+        self.home.filter(|_| !moves_little(stage))
+    }
+
+    /// Decides which zones the query may use.
+    pub fn review(&mut self, shared: &mut Shared, view: &View<'_>) {
+        let placement = &shared.fleet.placement;
         if self.spread == Spread::Spanning {
             return;
         }
-        self.find_home_zone(shared, next);
-        let Some(home) = self.zone else { return };
+        if !self.home.is_some_and(|zone| is_sizeable(placement, zone, LEAST_PARTS_TO_STAY)) {
+            let choice = most_used_zone(placement, view.used).or_else(|| quiet_zone(placement, view.next));
+            // While there is no worker at all, it may yet come back to the same.
+            if choice.and_then(|zone| self.home.replace(zone)).is_some() {
+                shared.counters.count(Event::ZoneLeft);
+            }
+        }
+        let Some(home) = self.home else { return };
         self.spread = match self.spread {
-            _ if !is_idle_beside(&shared.fleet.placement, home) => Spread::OthersBusy,
+            _ if !is_idle_beside(placement, home) => Spread::OthersBusy,
             Spread::OthersBusy => Spread::OthersIdleSince(shared.now),
             unchanged => unchanged,
         };
-        if self.has_outgrown(shared, home) {
+        if self.has_outgrown(shared, view, home) {
             shared.counters.count(Event::ZonesSpanned);
-            (self.zone, self.spread) = (None, Spread::Spanning);
-        }
-    }
-
-    /// Finds the query a home zone, if it has none that will do.
-    fn find_home_zone(&mut self, shared: &mut Shared, next: StageId) {
-        let placement = &shared.fleet.placement;
-        if self.zone.is_some_and(|zone| is_sizeable(placement, zone, LEAST_PARTS_TO_STAY)) {
-            return;
-        }
-        let choice = self.most_used_zone(placement).or_else(|| quiet_zone(placement, &self.graph[next]));
-        // While there is no worker at all, it may yet come back to the same.
-        if choice.and_then(|zone| self.zone.replace(zone)).is_some() {
-            shared.counters.count(Event::ZoneLeft);
+            *self = Self { home: None, spread: Spread::Spanning };
         }
     }
 
     /// Whether the query is large enough to pay for traffic between zones.
-    fn has_outgrown(&self, shared: &Shared, home: ZoneId) -> bool {
+    fn has_outgrown(&self, shared: &Shared, view: &View<'_>, home: ZoneId) -> bool {
         let (placement, limit) = (&shared.fleet.placement, shared.settings.span_zones_after);
         let at_home = |work_us: u64| Duration::from_micros(work_us / u64::from(placement.slots_in(home).max(1)));
         let is_idle =
             matches!(self.spread, Spread::OthersIdleSince(since) if shared.now - since >= limit / IDLE_FOR_PARTS);
         let limit_if_busy = limit.saturating_mul(TIMES_AS_LARGE_IF_BUSY).min(ENOUGH_IF_BUSY).max(limit);
         placement.slots() > placement.slots_in(home)
-            && at_home(self.workload.work_us()) >= if is_idle { limit } else { limit_if_busy }
-            && at_home(self.work_left_us()) >= limit / LEAST_PARTS_LEFT
+            && at_home(view.work_us) >= if is_idle { limit } else { limit_if_busy }
+            && at_home(view.work_left_us) >= limit / LEAST_PARTS_LEFT
     }
+}
 
-    /// `None` if the stage's tasks may run anywhere.
-    pub(super) fn zone_for(&self, stage: &StageState) -> Option<ZoneId> {
-        self.zone.filter(|_| !moves_little(stage))
+/// A successor stays where its predecessor was.
+fn most_used_zone(placement: &Placement, used: &BTreeSet<NodeId>) -> Option<ZoneId> {
+    let mut counts = BTreeMap::<ZoneId, usize>::new();
+    for zone in used.iter().filter_map(|&worker| placement.zone_of(worker)) {
+        *counts.entry(zone).or_default() += 1;
     }
-
-    /// A successor stays where its predecessor was.
-    fn most_used_zone(&self, placement: &Placement) -> Option<ZoneId> {
-        let mut counts = BTreeMap::<ZoneId, usize>::new();
-        for zone in self.orders.workers().iter().filter_map(|&worker| placement.zone_of(worker)) {
-            *counts.entry(zone).or_default() += 1;
-        }
-        counts.retain(|&zone, _| is_sizeable(placement, zone, LEAST_PARTS_TO_COME));
-        counts.into_iter().max_by_key(|&(_, count)| count).map(|(zone, _)| zone)
-    }
+    counts.retain(|&zone, _| is_sizeable(placement, zone, LEAST_PARTS_TO_COME));
+    counts.into_iter().max_by_key(|&(_, count)| count).map(|(zone, _)| zone)
 }
 
 /// Whether the other zones are all idle, and would add at least half to this one's cores.
