@@ -2,6 +2,7 @@
 //!
 //! Every worker that reads a shuffle is told of every holder, by the owner or by another reader.
 
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,39 +24,36 @@ impl ShuffleLocations {
         self.outputs.len() >= 128
     }
 
-    /// Returns the bytes with which a message of these locations ends, which are also what a relay sends.
+    /// Returns the bytes with which a message of these locations ends.
     pub fn encode(self: &Arc<Self>) -> Bytes {
+        #[derive(Serialize)]
+        struct Field(#[serde(serialize_with = "serialize")] Arc<ShuffleLocations>);
         codec::encode(&Field(self.clone()))
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Arc<Self>, codec::DecodeError> {
-        codec::decode(bytes).map(|Field(locations)| locations)
+    /// Returns the list compressed and with a checksum, as one worker passes it to another.
+    pub fn pack(&self) -> io::Result<Bytes> {
+        let mut compressor = zstd::bulk::Compressor::new(FASTEST_LEVEL)?;
+        compressor.include_checksum(true)?;
+        Ok(compressor.compress(&codec::encode(self))?.into())
+    }
+
+    pub fn unpack(bytes: &[u8]) -> io::Result<Arc<Self>> {
+        codec::decode(&zstd::decode_all(bytes)?).map_err(io::Error::other)
     }
 }
-
-#[derive(Serialize, Deserialize)]
-struct Field(#[serde(with = "self")] Arc<ShuffleLocations>);
 
 pub(crate) fn serialize<S: Serializer>(locations: &Arc<ShuffleLocations>, serializer: S) -> Result<S::Ok, S::Error> {
     if !locations.is_long() {
         return Encoded::Plain(locations.clone()).serialize(serializer);
     }
-    Encoded::Compressed(compress(&codec::encode(locations)).map_err(ser::Error::custom)?.into()).serialize(serializer)
-}
-
-/// Adds a checksum, since a long list may pass through other workers.
-fn compress(plain: &[u8]) -> std::io::Result<Vec<u8>> {
-    let mut compressor = zstd::bulk::Compressor::new(FASTEST_LEVEL)?;
-    compressor.include_checksum(true)?;
-    compressor.compress(plain)
+    Encoded::Compressed(locations.pack().map_err(ser::Error::custom)?).serialize(serializer)
 }
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<ShuffleLocations>, D::Error> {
     match Encoded::deserialize(deserializer)? {
         Encoded::Plain(locations) => Ok(locations),
-        Encoded::Compressed(bytes) => {
-            codec::decode(&zstd::decode_all(&*bytes).map_err(de::Error::custom)?).map_err(de::Error::custom)
-        }
+        Encoded::Compressed(bytes) => ShuffleLocations::unpack(&bytes).map_err(de::Error::custom),
     }
 }
 
@@ -110,13 +108,13 @@ mod tests {
 
     #[test]
     fn a_damaged_list_is_never_taken_for_another() {
-        let list = locations(128);
-        let encoded = list.encode();
-        assert_eq!(ShuffleLocations::decode(&encoded).unwrap(), list);
+        let list = locations(20);
+        let encoded = list.pack().unwrap();
+        assert_eq!(ShuffleLocations::unpack(&encoded).unwrap(), list);
         for at in 0..encoded.len() {
             let mut damaged = encoded.to_vec();
             damaged[at] ^= 4;
-            assert!(ShuffleLocations::decode(&damaged).ok().is_none_or(|it| it == list), "byte {at}");
+            assert!(ShuffleLocations::unpack(&damaged).ok().is_none_or(|it| it == list), "byte {at}");
         }
     }
 }

@@ -176,7 +176,7 @@ impl Round<'_> {
                 return;
             }
             // The attempts that fill the room may be waiting for the very rebuild.
-            self.launch_while(id, |query, shared| query.attempts(shared) < room || query.is_rebuilding());
+            self.launch_while(id, |query, shared| query.has_room(shared, room) || query.is_rebuilding());
             room = room.saturating_sub(self.queries[id].attempts(self.shared));
         }
     }

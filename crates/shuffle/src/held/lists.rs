@@ -42,6 +42,8 @@ impl Lists {
             found.is_some()
         };
         drop(timeout(wanted.patience(), changes.wait_for(is_there)).await);
-        found.map(|kept| kept.encoded.get_or_init(|| kept.locations.encode()).clone()).unwrap_or_default()
+        found
+            .map(|kept| kept.encoded.get_or_init(|| kept.locations.pack().unwrap_or_default()).clone())
+            .unwrap_or_default()
     }
 }

@@ -97,7 +97,7 @@ impl Fetcher {
         let request = codec::encode(&Through::List(query.clone(), wanted.clone()));
         let fetch = async { self.receive(self.transport.relay(&wanted.relay.url, request).await?, MOST_WAIT).await };
         let reply = timeout(wanted.patience(), fetch).await.ok()?.ok()?;
-        ShuffleLocations::decode(&reply).ok().filter(|list| wanted.names(list))
+        ShuffleLocations::unpack(&reply).ok().filter(|list| wanted.names(list))
     }
 
     pub(super) fn is_worth_relaying(&self, relay: NodeId, now: Instant) -> bool {

@@ -1,7 +1,6 @@
 //! The attempts of one query that are under way. This type keeps the fleet's count of them in step with its own.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_protocol::{Attempt, AttemptId, Epoch, Lane, NodeId, Piece, StageId, TaskId, TaskMetrics};
 
@@ -80,7 +79,7 @@ impl Running {
 pub(super) struct Attempts {
     lane: Lane,
     running: BTreeMap<AttemptId, Running>,
-    by_worker: BTreeMap<(NodeId, StageId), u32>,
+    by_worker: BTreeSet<(NodeId, AttemptId)>,
     riders: usize,
     /// The sum of `counted_for` over their tasks.
     counted: TaskMetrics,
@@ -99,7 +98,7 @@ impl Attempts {
             lane,
             counted: TaskMetrics::default(),
             running: BTreeMap::new(),
-            by_worker: BTreeMap::new(),
+            by_worker: BTreeSet::new(),
             riders: 0,
             next_number: inherited,
             inherited,
@@ -116,12 +115,17 @@ impl Attempts {
     pub fn in_turn(&self, fleet: &Fleet) -> usize {
         // Each live query is asked in each round, so this walks the shorter of the two lists.
         let inactive = fleet.inactive();
-        let elsewhere: u32 = if self.by_worker.len() < inactive.len() {
-            self.by_worker.iter().filter(|((worker, _), _)| inactive.contains(worker)).map(|(_, count)| count).sum()
+        let elsewhere = if self.by_worker.len() < inactive.len() {
+            self.by_worker.iter().filter(|(worker, _)| inactive.contains(worker)).count()
         } else {
-            inactive.iter().map(|&worker| self.count_on(worker, StageId(u32::MAX))).sum()
+            inactive.iter().flat_map(|&worker| self.ids_on(worker)).count()
         };
-        (self.running.len() - self.riders).saturating_sub(elsewhere as usize)
+        (self.running.len() - self.riders).saturating_sub(elsewhere)
+    }
+
+    /// Whether fewer than so many are [`Self::in_turn`]. It is asked before each launch, and seldom has to count them.
+    pub fn has_room(&self, fleet: &Fleet, room: usize) -> bool {
+        self.running.len() - self.riders < room || self.in_turn(fleet) < room
     }
 
     pub fn is_empty(&self) -> bool {
@@ -166,13 +170,23 @@ impl Attempts {
         self.of(task).map(|(_, attempt)| attempt).filter(move |it| it.piece.is_none() || it.piece == piece)
     }
 
+    /// In the order of their stages.
+    pub fn ids_on(&self, worker: NodeId) -> impl Iterator<Item = AttemptId> {
+        let from_first = self.by_worker.range((worker, first_of(TaskId { stage: StageId(0), index: 0 }))..);
+        from_first.take_while(move |(at, _)| *at == worker).map(|&(_, id)| id)
+    }
+
+    pub fn on(&self, worker: NodeId) -> impl Iterator<Item = &Running> {
+        self.ids_on(worker).map(|id| &self.running[&id])
+    }
+
     /// Those of this stage and of earlier ones. Later ones may be waiting for them.
     pub fn count_on(&self, worker: NodeId, up_to: StageId) -> u32 {
-        self.by_worker.range((worker, StageId(0))..=(worker, up_to)).map(|(_, count)| count).sum()
+        self.ids_on(worker).take_while(|id| id.task.stage <= up_to).count() as u32
     }
 
     pub fn count_of(&self, worker: NodeId, stage: StageId) -> u32 {
-        self.by_worker.get(&(worker, stage)).copied().unwrap_or(0)
+        self.ids_on(worker).filter(|id| id.task.stage == stage).count() as u32
     }
 
     pub fn has_any_of(&self, stage: StageId) -> bool {
@@ -180,7 +194,7 @@ impl Attempts {
     }
 
     pub fn has_any_on(&self, worker: NodeId) -> bool {
-        self.count_on(worker, StageId(u32::MAX)) > 0
+        self.ids_on(worker).next().is_some()
     }
 
     pub fn lane(&self) -> Lane {
@@ -205,8 +219,7 @@ impl Attempts {
 
     /// The memory that those tasks hold on one worker.
     pub fn memory_on(&self, worker: NodeId) -> u64 {
-        let first_runs = self.running.values().filter(|attempt| attempt.worker == worker && !attempt.is_counted);
-        first_runs.map(|attempt| attempt.counted().peak_memory_bytes).sum()
+        self.on(worker).filter(|it| !it.is_counted).map(|it| it.counted().peak_memory_bytes).sum()
     }
 
     fn counted_for(&self, task: TaskId) -> TaskMetrics {
@@ -288,7 +301,7 @@ impl Attempts {
         is_counted: bool,
     ) {
         fleet.attempt_started(worker, self.lane);
-        *self.by_worker.entry((worker, id.task.stage)).or_default() += 1;
+        self.by_worker.insert((worker, id));
         let before = self.running.insert(
             id,
             Running {
@@ -322,12 +335,7 @@ impl Attempts {
             fleet.attempt_ended(attempt.worker, self.lane);
         }
         self.riders -= usize::from(attempt.rides);
-        if let Entry::Occupied(mut count) = self.by_worker.entry((attempt.worker, id.task.stage)) {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
-        }
+        self.by_worker.remove(&(attempt.worker, id));
         Some(attempt)
     }
 
@@ -363,7 +371,9 @@ impl Attempts {
 
     /// The worker's session broke, so only its inventory can say which of its attempts still run.
     pub fn doubt(&mut self, worker: NodeId) {
-        self.running.values_mut().filter(|attempt| attempt.worker == worker).for_each(|it| it.unconfirmed = true);
+        for id in Vec::from_iter(self.ids_on(worker)) {
+            self.running.entry(id).and_modify(|attempt| attempt.unconfirmed = true);
+        }
     }
 
     /// Returns whether the attempt is on the books.
@@ -372,7 +382,7 @@ impl Attempts {
     }
 
     pub fn unconfirmed_on(&self, worker: NodeId) -> Vec<AttemptId> {
-        self.select(|_, attempt| attempt.worker == worker && attempt.unconfirmed)
+        self.ids_on(worker).filter(|id| self.running[id].unconfirmed).collect()
     }
 
     pub fn is_stale(&self) -> bool {
@@ -385,10 +395,7 @@ impl Attempts {
 
     pub fn check_invariants(&self) {
         assert_eq!(self.iter().filter(|(_, it)| it.rides).count(), self.riders, "the riders are miscounted");
-        for (&(worker, stage), &count) in &self.by_worker {
-            let running = self.iter().filter(|(id, it)| (it.worker, id.task.stage) == (worker, stage)).count();
-            assert_eq!(running, count as usize, "the attempts on {worker} are miscounted");
-        }
+        assert_eq!(BTreeSet::from_iter(self.iter().map(|(id, it)| (it.worker, id))), self.by_worker);
     }
 }
 

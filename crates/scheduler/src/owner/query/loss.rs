@@ -56,8 +56,10 @@ impl Churn {
 
 impl Query {
     pub fn handle_churn(&mut self, shared: &mut Shared, worker: NodeId, churn: Churn) {
-        let at_stake = self.depends_on(worker);
-        if at_stake || self.graph.winners().any(|winner| winner.holder() == Some(worker)) {
+        let held = || self.graph.winners_on(worker).filter(|winner| winner.holder() == Some(worker));
+        let is_at_risk = |it: &Winner| !it.is_saved() && self.graph[it.id().task.stage].exchange.demand.is_wanted;
+        let at_stake = self.attempts.has_any_on(worker) || held().any(is_at_risk);
+        if at_stake || held().next().is_some() {
             self.recorder.mark(shared.now, churn.mark(), Some(worker));
         }
         self.checkpoints.note_news();
@@ -113,26 +115,16 @@ impl Query {
         }
     }
 
-    fn depends_on(&self, worker: NodeId) -> bool {
-        let only_there = |winner: &Winner| winner.holder() == Some(worker) && !winner.is_saved();
-        self.attempts.has_any_on(worker)
-            || self
-                .graph
-                .stages()
-                .iter()
-                .any(|stage| stage.exchange.demand.is_wanted && stage.winners().any(only_there))
-    }
-
     fn suspect_worker(&mut self, shared: &Shared, worker: NodeId) {
-        let launches = self.attempts.iter().filter(|(_, it)| it.worker == worker).map(|(_, it)| it.started);
+        let launches = self.attempts.on(worker).map(|it| it.started);
         if let Some(launched) = launches.max().filter(|_| !shared.fleet.is_draining(worker)) {
             self.poison.note_loss(shared.now, launched);
         }
-        self.graph.exchanges().for_each(|it| it.review_holder(worker));
+        self.review_holder(worker);
     }
 
     fn lose_worker(&mut self, shared: &mut Shared, worker: NodeId, churn: Churn) {
-        for id in self.attempts.select(|_, attempt| attempt.worker == worker) {
+        for id in Vec::from_iter(self.attempts.ids_on(worker)) {
             self.lose_attempt(shared, id);
         }
         for id in self.graph.outputs_on(worker) {

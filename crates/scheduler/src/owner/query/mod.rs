@@ -269,6 +269,10 @@ impl Query {
         self.attempts.in_turn(&shared.fleet)
     }
 
+    pub fn has_room(&self, shared: &Shared, room: usize) -> bool {
+        self.attempts.has_room(&shared.fleet, room)
+    }
+
     pub fn lane(&self) -> Lane {
         self.attempts.lane()
     }

@@ -71,7 +71,6 @@ impl Query {
         if let Some((before, metrics)) = self.attempts.note_metrics(shared, id, worker, metrics) {
             self.workload.note(id.task.stage, before.metrics, metrics);
             self.speculation.note_progress(shared, id.task.stage, worker, metrics.minus(before.metrics));
-            // This takes a pass over all attempts.
             let on_worker = self.context().limits.worker_memory_bytes.map_or(0, |_| self.attempts.memory_on(worker));
             self.usages.note_report(&self.graph, &self.attempts, id.task, metrics, on_worker);
             self.recorder.bill(metrics.minus(before.metrics), shared.fleet.is_on_demand(worker));

@@ -34,7 +34,7 @@ pub(super) fn remedy(
     (holder, bytes_per_s): (NodeId, f64),
 ) -> Option<(Remedy, Vec<AttemptId>)> {
     let is_only_there = |it: &&Winner| it.holder() == Some(holder) && !it.is_saved() && it.is_available(fleet);
-    let held: Vec<_> = stage.winners().filter(is_only_there).map(Winner::output).collect();
+    let held: Vec<_> = stage.exchange.winners_on(holder).filter(is_only_there).map(Winner::output).collect();
     held.first().filter(|_| stage.exchange.demand.is_wanted && !stage.is_result())?;
     let save_s = held.iter().map(|it| it.stored_bytes as f64).sum::<f64>() / bytes_per_s;
     let work_s = |it: TaskMetrics| {

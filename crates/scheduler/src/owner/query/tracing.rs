@@ -4,6 +4,7 @@ use holdfast_protocol::{AttemptEnd, AttemptId, Durability, Entry, ErrorCode, Hol
 
 use super::attempts::Running;
 use super::exchange::Winner;
+use super::graph::StageState;
 use super::volatile::{Choices, WEIGH_EVERY};
 use super::{Phase, Query, branches, restores};
 use crate::Event;
@@ -135,8 +136,13 @@ impl Query {
 
     pub(super) fn send_patches(&mut self, shared: &mut Shared) {
         for stage in self.graph.ids() {
-            if !self.usages.holds_back_readers(&self.graph, stage, &mut self.writer) {
-                let patches = self.graph[stage].exchange.take_patch(shared, self.orders.epoch());
+            if !self.usages.holds_back_readers(&self.graph, stage, &mut self.writer)
+                && self.graph[stage].exchange.has_changes()
+            {
+                let is_reader = |it: &&StageState| it.definition().inputs.contains(&stage);
+                let readers = Vec::from_iter(self.graph.stages().iter().filter(is_reader).map(StageState::id));
+                let still_reads = |worker| self.attempts.ids_on(worker).any(|id| readers.contains(&id.task.stage));
+                let patches = self.graph[stage].exchange.take_patch(shared, self.orders.epoch(), still_reads);
                 self.orders.locate(shared, patches);
             }
         }

@@ -83,7 +83,7 @@ async fn a_list_of_locations_is_passed_on_once_it_has_come_and_never_damaged_or_
         history: Generation(0),
         version,
         is_whole: true,
-        holders: (0..WORKERS).map(holder).collect(),
+        holders: (0..100).map(holder).collect(),
         outputs: (0..500).map(|task| (task, None)).collect(),
         pieces: Vec::new(),
         store_window: 1,

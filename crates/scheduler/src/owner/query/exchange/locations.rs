@@ -26,8 +26,8 @@ const FEW_READERS: usize = 64;
 pub(super) const BYTES_PER_STORE_READER: u64 = 512 << 10;
 /// The fetches that a stage's readers have under way to the store together. They fill the request rate of one prefix of S3.
 const STORE_WINDOW: u32 = 256;
-/// A list is long if it has more entries than this for each child of a relay. That is 128 by default, or about 3 KB.
-const LONG_ENTRIES_PER_CHILD: usize = 4;
+/// A list of so few entries is hardly longer than the message that would name its relay.
+const FEW_ENTRIES: usize = 4;
 /// A reader that comes late gets so many lists at most. After that a new whole list costs less.
 const MOST_LISTS: usize = 8;
 /// For each relay above a reader, so that one which turns to the owner still has time to serve its children.
@@ -42,15 +42,16 @@ pub enum Delivery {
 #[derive(Debug)]
 struct List {
     locations: Arc<ShuffleLocations>,
-    /// The workers that have been told of it, if it is long.
+    /// The workers that have been told of it, unless it is very short.
     tree: Option<Tree>,
 }
 
 impl List {
     fn new(shared: &Shared, locations: Arc<ShuffleLocations>) -> Self {
-        let children = children(shared);
-        let is_long = locations.outputs.len() > children * LONG_ENTRIES_PER_CHILD;
-        Self { locations, tree: is_long.then(|| Tree::new(children, children)) }
+        // The owner sends each zone about as much of any list: 4,096 entries by default, or 200 KB, unless that serves too few.
+        let (children, entries) = (shared.settings.merge_above_holders.max(1) as usize, locations.outputs.len());
+        let roots = children.max(children.saturating_pow(2).saturating_mul(FEW_ENTRIES) / entries);
+        Self { locations, tree: (entries > FEW_ENTRIES).then(|| Tree::new(roots, children)) }
     }
 
     fn deliver(&mut self, fleet: &Fleet, worker: NodeId) -> (NodeId, Delivery) {
@@ -60,11 +61,6 @@ impl List {
         let relayed = relays.into_iter().next().map(|relay| RelayedList { stage, version, relay, patience_ms });
         (worker, relayed.map_or_else(|| Delivery::Direct(self.locations.clone()), Delivery::Relayed))
     }
-}
-
-/// Returns how many readers the owner serves in each zone, and each relay. The setting says how many peers are few.
-fn children(shared: &Shared) -> usize {
-    shared.settings.merge_above_holders.max(1) as usize
 }
 
 /// The workers that have a stage's shuffle locations, and what they have yet to be told.
@@ -107,8 +103,8 @@ impl Exchange {
         if !self.readers.workers.insert(worker) {
             return Vec::new();
         }
-        let are_many = self.readers.workers.len() >= children(shared);
-        self.readers.is_relaying = self.lists(shared, epoch).first().is_some_and(|it| are_many && it.tree.is_some());
+        let roots = self.lists(shared, epoch).first().and_then(|whole| Some(whole.tree.as_ref()?.roots()));
+        self.readers.is_relaying = roots.is_some_and(|roots| self.readers.workers.len() >= roots);
         self.readers.lists.iter_mut().map(|list| list.deliver(&shared.fleet, worker)).collect()
     }
 
@@ -118,8 +114,17 @@ impl Exchange {
         lists.iter().map(|list| (worker, Delivery::Direct(list.locations.clone()))).collect()
     }
 
-    /// Returns a patch for each reader, if one is due.
-    pub fn take_patch(&mut self, shared: &Shared, epoch: Epoch) -> Vec<(NodeId, Delivery)> {
+    pub fn has_changes(&self) -> bool {
+        !self.readers.changed.is_empty()
+    }
+
+    /// Returns a patch for each reader, if one is due. Of many readers, those that fail `still_reads` are forgotten instead.
+    pub fn take_patch(
+        &mut self,
+        shared: &Shared,
+        epoch: Epoch,
+        still_reads: impl Fn(NodeId) -> bool,
+    ) -> Vec<(NodeId, Delivery)> {
         let (count, now) = (self.readers.workers.len(), shared.now);
         let gathering = count > FEW_READERS && now - self.readers.last_patch < PATCH_DELAY_PER_READER * count as u32;
         if self.readers.changed.is_empty() || gathering {
@@ -130,6 +135,7 @@ impl Exchange {
             return Vec::new();
         }
         self.readers.last_patch = now;
+        self.readers.workers.retain(|&worker| count <= FEW_READERS || still_reads(worker));
         let changed = Vec::from_iter(std::mem::take(&mut self.readers.changed));
         let Some(mut patch) = self.next_list(shared, epoch, changed) else { return Vec::new() };
         let Readers { workers, lists, .. } = &mut self.readers;

@@ -71,6 +71,9 @@ pub enum Remains {
 pub struct Exchange {
     definition: Arc<Stage>,
     tasks: Vec<TaskState>,
+    /// Each worker with the tasks of which it has been given a copy, and may still have one. A large fleet has news of a worker
+    /// too often for a pass over all outputs.
+    copies: BTreeSet<(NodeId, u32)>,
     /// The history that readers are told to read. There is none while a volatile stage, this or one upstream, has no choice.
     pub(super) history: Option<Generation>,
     pub(super) demand: Demand,
@@ -93,6 +96,7 @@ impl Exchange {
             tasks: definition.tasks.iter().map(|_| TaskState::default()).collect(),
             save_first: definition.always_saved,
             definition,
+            copies: BTreeSet::new(),
             history: None,
             demand: Demand::default(),
             hold: Hold::Needed,
@@ -117,6 +121,16 @@ impl Exchange {
         self.tasks.get(id.task.index as usize)?.winners().find(|winner| winner.id() == id)
     }
 
+    /// The winners of which the worker has a copy.
+    pub fn winners_on(&self, worker: NodeId) -> impl Iterator<Item = &Winner> {
+        let tasks = self.copies.range((worker, 0)..=(worker, u32::MAX)).map(|&(_, index)| &self.tasks[index as usize]);
+        tasks.flat_map(TaskState::winners).filter(move |winner| winner.has_copy_on(worker))
+    }
+
+    pub(super) fn is_indexed(&self, winner: &Winner) -> bool {
+        winner.copies().all(|worker| self.copies.contains(&(worker, winner.id().task.index)))
+    }
+
     pub fn is_saved(&self) -> bool {
         self.tasks.iter().all(TaskState::is_saved)
     }
@@ -135,7 +149,9 @@ impl Exchange {
 
     /// Makes a change to a winner that its readers must hear of.
     fn relocate<T>(&mut self, id: AttemptId, change: impl FnOnce(&mut Winner) -> T) -> Option<T> {
-        let result = change(self.winner_mut(id)?);
+        let winner = self.winner_mut(id)?;
+        let (result, copies) = (change(winner), Vec::from_iter(winner.copies()));
+        self.copies.extend(copies.into_iter().map(|worker| (worker, id.task.index)));
         self.readers.note_change(id.task.index);
         Some(result)
     }
@@ -167,6 +183,7 @@ impl Exchange {
             self.stale |= !self.tasks[index as usize].is_cut();
             self.cut(index);
         }
+        self.copies.extend(holder.map(|worker| (worker, index)));
         let task = &mut self.tasks[index as usize];
         let replaced = task.win(Winner::new(output, holder), count);
         if piece.is_none() || task.all_pieces().is_some() {
@@ -245,8 +262,8 @@ impl Exchange {
     /// The worker has become suspect, or is no longer.
     pub(super) fn review_holder(&mut self, worker: NodeId) {
         self.stale = true;
-        for winner in self.tasks.iter().flat_map(TaskState::winners).filter(|winner| winner.has_copy_on(worker)) {
-            self.readers.note_change(winner.id().task.index);
+        for index in Vec::from_iter(self.winners_on(worker).map(|winner| winner.id().task.index)) {
+            self.readers.note_change(index);
         }
     }
 

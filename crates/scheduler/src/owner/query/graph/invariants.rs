@@ -18,6 +18,7 @@ impl Graph {
             for winner in stage.winners() {
                 assert!(winner.is_saved() || winner.holder().is_some(), "{} is nowhere", winner.id());
                 assert!(winner.is_saved() || !winner.is_recorded(), "{} is recorded, and not saved", winner.id());
+                assert!(stage.exchange.is_indexed(winner), "{} would outlive its holder", winner.id());
                 assert!(stage.accepts(winner.id(), winner.output().basis), "{} is of another history", winner.id());
             }
         }

@@ -112,8 +112,13 @@ impl Graph {
         self.stages.iter().flat_map(StageState::winners)
     }
 
+    /// The winners of which the worker has a copy.
+    pub fn winners_on(&self, worker: NodeId) -> impl Iterator<Item = &Winner> {
+        self.stages.iter().flat_map(move |stage| stage.exchange.winners_on(worker))
+    }
+
     pub fn outputs_on(&self, worker: NodeId) -> Vec<AttemptId> {
-        self.winners().filter(|winner| winner.has_copy_on(worker)).map(Winner::id).collect()
+        self.winners_on(worker).map(Winner::id).collect()
     }
 
     /// `position` is that of the log's record that defines them.

@@ -56,7 +56,7 @@ impl Tree {
         Self::for_bytes(held_bytes.into_values())
     }
 
-    pub(super) fn roots(&self) -> usize {
+    pub fn roots(&self) -> usize {
         self.roots
     }
 

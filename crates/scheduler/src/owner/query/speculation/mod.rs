@@ -109,7 +109,7 @@ impl Speculation {
 
     /// Asks for a look although no attempt has reported, since time has passed or a worker's state has changed.
     pub fn look_now(&mut self) {
-        (self.has_news, self.next_look) = (true, Time::default());
+        self.has_news = true;
     }
 
     /// Returns whether it is time to [`Self::decide`] for each stage.

@@ -14,7 +14,7 @@
 //!
 //! The planner says how each task can be cut, and `graph` keeps the books. This file only decides when it pays.
 
-use holdfast_protocol::TaskId;
+use holdfast_protocol::{Task, TaskId};
 
 use crate::owner::fleet::Fleet;
 use crate::owner::query::attempts::Attempts;
@@ -22,6 +22,12 @@ use crate::owner::query::graph::{Graph, StageState, UnderWay};
 
 /// A shorter task is made again in about the time that it takes to notice its loss.
 const LEAST_TASK_US: u64 = 250_000;
+/// The CPU time of a request between workers, at both ends.
+const REQUEST_US: u64 = 290;
+/// The further requests of a task's pieces may take this many times its own work.
+const MOST_REQUESTS_PER_WORK: u64 = 2;
+/// A stage is cut only if its pieces would fit the slots, or be no more than this. More would only keep their owner busy.
+const FEW_PIECES: u32 = 2048;
 
 /// What the choice of tasks to cut sees of one stage.
 pub(in crate::owner::query) struct Cutting<'a> {
@@ -53,11 +59,26 @@ impl Cutting<'_> {
         };
         // A task that has failed stays whole, so that its failures on different workers can be compared.
         let can_be_cut = |index: u32| {
-            stage.pieces_of(index) > 0 && !stage.task(index).is_cut() && stage.retries(index).tried().is_empty()
+            stage.pieces_of(index) > 0
+                && !stage.task(index).is_cut()
+                && stage.retries(index).tried().is_empty()
+                && self.has_cheap_pieces(index)
         };
         waiting
             .retain(|&task| (is_surplus(task.index) || (leaves_fleet_idle && is_lost(task))) && can_be_cut(task.index));
         waiting
+    }
+
+    /// Whether the task's work outweighs the requests of its pieces. Each that reads a shuffle asks every holder again.
+    fn has_cheap_pieces(&self, index: u32) -> bool {
+        let (Task { reads, division, .. }, profile) =
+            (&self.stage.definition().tasks[index as usize], self.stage.tally().profile());
+        let repeated =
+            reads.iter().enumerate().filter(|&(port, _)| division.shares_out(port) && !division.by_producers);
+        let holders: usize = repeated.map(|(_, read)| read.producers.len().min(self.fleet.placement.workers())).sum();
+        let work_us = profile.metrics.cpu_us.checked_div(profile.tasks_finished.into()).unwrap_or(self.task_us);
+        holders as u64 * u64::from(division.pieces - 1) * REQUEST_US
+            <= work_us.max(LEAST_TASK_US) * MOST_REQUESTS_PER_WORK
     }
 
     /// Whether the tasks that the stage has yet to launch are no more than the links, or with the rebuilds of other
@@ -65,6 +86,7 @@ impl Cutting<'_> {
     fn leaves_fleet_idle(&self, waiting: usize) -> bool {
         let beside = self.graph.stages().iter().filter(|it| it.id() != self.stage.id() && it.tally().has_finished());
         let all = waiting as u32 + beside.map(|it| it.need().missing()).sum::<u32>();
-        waiting <= self.fleet.placement.workers() || 2 * all <= self.fleet.placement.slots()
+        let (placement, pieces) = (&self.fleet.placement, waiting as u32 * self.stage.pieces_of(0));
+        pieces <= placement.slots().max(FEW_PIECES) && (waiting <= placement.workers() || 2 * all <= placement.slots())
     }
 }
