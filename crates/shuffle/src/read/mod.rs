@@ -76,12 +76,14 @@ impl Input {
         let mut input = self.clone();
         input.locations.mark_changed();
         let mut progress = Progress::new(input.stage, &input.read);
-        if let Some(Relays::Mergers(mergers, _)) = input.relays.as_deref() {
+        let mut window = pace::PEERS;
+        if let Some(Relays::Mergers(mergers, range)) = input.relays.as_deref() {
             progress.use_mergers(mergers, input.sabotage);
+            window = if range.partition_reads == 0 { pace::COLD_MERGERS } else { window };
         }
         let reader = Reader {
             progress,
-            pace: Pace::new(pace::PEERS, input.fetcher.limits()),
+            pace: Pace::new(window, input.fetcher.limits()),
             store_pace: Pace::new(pace::STORE, input.fetcher.limits()),
             input,
             layout: Layout::new(schema),

@@ -12,11 +12,16 @@ pub(super) struct Window {
     most: usize,
     /// Requests beyond the few may bring only this part of a piece, in case the small replies so far were no guide.
     share_of_piece: u64,
+    /// Whether a few large replies are enough. If not, only memory limits them.
+    fills_link: bool,
 }
 
-pub(super) const PEERS: Window = Window { few: 3, most: 16, share_of_piece: 8 };
+pub(super) const PEERS: Window = Window { few: 3, most: 16, share_of_piece: 8, fills_link: true };
+/// For an attempt that is not its task's first. Its mergers have no copies, so each reply waits for the slowest of a group of
+/// holders, and the stage's end probably waits for the reader.
+pub(super) const COLD_MERGERS: Window = Window { few: 3, most: 19, share_of_piece: 8, fills_link: false };
 /// It is slower to answer, and gives one output at a time.
-pub(super) const STORE: Window = Window { few: 4, most: 64, share_of_piece: 32 };
+pub(super) const STORE: Window = Window { few: 4, most: 64, share_of_piece: 32, fills_link: true };
 
 pub(super) struct Pace {
     window: Window,
@@ -38,7 +43,8 @@ impl Pace {
         if under_way < self.window.few {
             return Some(self.limits);
         }
-        let has_room = self.largest_reply_bytes?.saturating_mul(under_way as u64 + 1) <= self.limits.enough_bytes;
+        let has_room = !self.window.fills_link
+            || self.largest_reply_bytes?.saturating_mul(under_way as u64 + 1) <= self.limits.enough_bytes;
         let most_bytes = self.limits.most_bytes.div_ceil(self.window.share_of_piece);
         let limits = Limits { enough_bytes: self.limits.enough_bytes.min(most_bytes), most_bytes };
         (has_room && under_way < self.window.most).then_some(limits)
@@ -61,6 +67,13 @@ mod tests {
             pace.note_reply(reply_bytes);
             assert_eq!(allowed(&pace).len(), requests);
         }
+    }
+
+    #[test]
+    fn a_later_attempt_asks_many_mergers_from_the_start_in_bounded_memory() {
+        let pace = Pace::new(COLD_MERGERS, Limits { enough_bytes: 2 << 20, most_bytes: 16 << 20 });
+        let allowed: Vec<_> = (0..).map_while(|n| pace.next(n)).map(|it| it.most_bytes).collect();
+        assert!(allowed.len() > 16 && allowed.iter().sum::<u64>() <= 5 * (16 << 20));
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! | on a worker that is set aside, or of a dashboard on one that has missed a heartbeat | never |
 //! | that has had nothing from the store for long | never |
 //! | that cannot be cut and whose worker has a notice, or that has taken far longer than its work explains | perhaps never |
+//! | that is among the last of its stage, and at its own pace has long to wait for peers | perhaps never |
 //! | any other | when its worker has got through what is left of it and of those before it |
 //!
 //! Waiting for an input does not make an attempt late while another would wait for it too. The input's producer is then
@@ -13,10 +14,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Lane, NodeId};
+use holdfast_protocol::{AttemptId, Lane, NodeId, TaskMetrics};
 
-use super::View;
 use super::estimates::{Backlog, Size};
+use super::{LEAST_SPEED_UP, View};
 use crate::Time;
 use crate::owner::query::attempts::Running;
 use crate::owner::query::stall::patience_with_store;
@@ -26,6 +27,8 @@ use crate::policy::STRAGGLER_SLACK;
 pub(in crate::owner::query) const STUCK_FACTOR: u32 = 4;
 /// A longer wait for an input may never end, as when the readers are cut off from its holder.
 const MOST_EXCUSED: Duration = Duration::from_secs(30);
+/// Once only one in so many of a stage's tasks is left, the others no longer crowd the links.
+const LAST_PARTS: u32 = 20;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Prediction<'a> {
@@ -75,8 +78,9 @@ impl View<'_> {
                 let end_s = backlog.push(start_s, size.left) - (self.shared.now - reported).as_secs_f64();
                 // Its worker may hand it back late. Pieces soon make up for that, but a task that cannot be cut starts afresh.
                 let is_going = self.shared.fleet.is_draining(worker) && self.stage.pieces_of(id.task.index) == 0;
-                let is_doubtful =
-                    is_going || self.is_stuck(attempt, started.max(lacked_inputs), share, are_many_blocked);
+                let is_doubtful = is_going
+                    || self.is_stuck(attempt, started.max(lacked_inputs), share, are_many_blocked)
+                    || self.rest_of_input_s(metrics, share) > size.whole.seconds() * LEAST_SPEED_UP;
                 predictions.push(Prediction {
                     id,
                     attempt,
@@ -87,6 +91,19 @@ impl View<'_> {
             backlogs.insert(worker, backlog);
         }
         (predictions, backlogs)
+    }
+
+    /// Returns how long one of the stage's last attempts needs for the rest of its input at its own pace, or else 0. A worker's
+    /// record has only its rate, and a reader of thousands of holders may be slow for round trips, or for having left its mergers.
+    fn rest_of_input_s(&self, metrics: TaskMetrics, share: f64) -> f64 {
+        let (profile, waited) = (self.stage.tally().profile(), Duration::from_micros(metrics.peer_wait_us()));
+        if waited < STRAGGLER_SLACK
+            || !(1..=profile.tasks / LAST_PARTS).contains(&(profile.tasks - profile.tasks_finished))
+        {
+            return 0.0;
+        }
+        let usual_bytes = profile.metrics.fetched_bytes as f64 / f64::from(profile.tasks_finished) * share;
+        waited.as_secs_f64() * (usual_bytes / metrics.fetched_bytes.max(1) as f64 - 1.0).max(0.0)
     }
 
     /// Returns the share of a core that the stage's attempts on a worker have lately had beside other queries.
