@@ -32,6 +32,7 @@ from .cliffs import hunt
 from .cold import many_machines, meter, one_machine, outlive, reclaimed
 from .cold_mix import many_machines as cold_mix_on_many
 from .cold_mix import one_machine as cold_mix
+from .day import commands as day
 from .fleet import commands as fleet
 from .race import race
 from .tiles import outages, rate, reuse, steady
@@ -49,6 +50,7 @@ MODULES = (
     wide_shuffle,
     uneven,
     mix,
+    day,
     cold_mix,
     cold_mix_on_many,
     burst_faults,

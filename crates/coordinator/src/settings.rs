@@ -156,6 +156,15 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = defaults().max_workers)]
     pub max_workers: u32,
 
+    /// How long an autoscaler takes to add a worker. The wanted workers clear a queue in two thirds of this time, and
+    /// those for a burst are asked for twice this time ahead.
+    #[arg(long, value_name = "SECONDS", default_value_t = defaults().worker_start.as_secs() as u32)]
+    pub worker_start_seconds: u32,
+
+    /// A burst of dashboards is expected again after this time, and counts in the wanted workers. With 0 none is.
+    #[arg(long, value_name = "SECONDS", default_value_t = defaults().burst_period.as_secs() as u32)]
+    pub burst_period_seconds: u32,
+
     // Gains rights by table and column. That is no gain to measure, and its cost was measured only together with users
     // and TLS (journal/speed-until-0.2.md). Off because only the operator knows the rules. Turn it on when not every
     // user may read everything, or others than admins must write. See journal/access.md.
@@ -292,6 +301,8 @@ impl Settings {
             long_after: Duration::from_millis(self.long_after_ms),
             longest_wait: self.longest_wait_seconds.map(Duration::from_secs),
             max_workers: self.max_workers,
+            worker_start: Duration::from_secs(self.worker_start_seconds.into()),
+            burst_period: Duration::from_secs(self.burst_period_seconds.into()),
             max_queued: self.max_queued,
             recovery_bytes_per_s: self.recovery_bytes_per_s,
             overlap_after: Duration::from_millis(self.overlap_after_ms),

@@ -17,6 +17,7 @@ impl World {
         figures.extend(self.outcomes());
         figures.extend(self.latencies());
         figures.extend(self.admission());
+        figures.extend(self.bill().into_iter().map(|(name, value)| (name.into(), value)));
         figures.extend(self.costs().into_iter().chain(self.takeovers()).map(|(name, value)| (name.into(), value)));
         figures.extend(self.queries.first().map(stages).unwrap_or_default());
         figures
@@ -59,12 +60,32 @@ impl World {
         let longest = self.queries.iter().filter_map(|it| it.retry_after).max().unwrap_or_default();
         let mut figures =
             Figures::from([("wanted_workers".into(), wanted.into()), ("retry_after_s".into(), longest.as_secs_f64())]);
+        figures.insert("wanted_cores".into(), self.wanted_cores().into());
         for query in &self.queries {
             for (name, counts) in [("refused", query.retry_after.is_some()), ("ended", query.ended.is_some())] {
                 *figures.entry(format!("{}.{name}", query.shape.label)).or_default() += f64::from(counts);
             }
         }
         figures
+    }
+
+    /// What an autoscaled fleet has cost, beside the CPU time of each task's first attempt to finish.
+    fn bill(&self) -> Vec<(&'static str, f64)> {
+        let Some(scaler) = &self.autoscaler else { return Vec::new() };
+        let tasks =
+            self.queries.iter().flat_map(|it| (0..it.shape.stages.len()).flat_map(|n| it.executions.by_task(n)));
+        let winners =
+            tasks.filter_map(|task| task.iter().filter(|it| it.finished.is_some()).min_by_key(|it| it.finished));
+        let won: Duration = winners.map(|it| it.cpu * it.piece.map_or(1, |_| it.pieces)).sum();
+        let ([spot, on_demand], won) = (scaler.paid.map(|it| it / 3600.0), won.as_secs_f64() / 3600.0);
+        vec![
+            ("spot_core_hours", spot),
+            ("on_demand_core_hours", on_demand),
+            ("won_core_hours", won),
+            ("paid_over_won", (spot + on_demand) / won),
+            ("most_cores", scaler.most_cores.into()),
+            ("workers", self.live_workers().count() as f64),
+        ]
     }
 
     fn costs(&self) -> Vec<(&'static str, f64)> {

@@ -14,9 +14,11 @@
 //! | [`check`] | One checker for each promise |
 //! | [`fuzz`] | Random clusters, queries and faults, from a seed |
 //! | [`script`], [`sweep`] | Stories and experiments, written as text |
+//! | `autoscaler` | A cloud that sells machines, and what buys them |
 //! | `profiles`, `figures` | The customer's traffic and churn, and what a run comes to |
 
 mod agenda;
+mod autoscaler;
 pub mod check;
 mod client;
 mod faults;

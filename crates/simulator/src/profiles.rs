@@ -25,23 +25,56 @@ fn seconds(range: Range<u64>) -> Range<Duration> {
 /// a short run meets them with the fleet already under load. A task of a join reads `join_bytes`, or more if that
 /// would take over 2,000 tasks.
 pub fn traffic(world: &mut World, random: &mut Random, lasts: Duration, join_bytes: u64) {
-    let mut at = Duration::ZERO;
-    while at < lasts {
+    let sizes = Sizes { scale: 1.0, join_bytes };
+    adhoc(world, random, Duration::ZERO..lasts, ADHOC_PER_HOUR, sizes);
+    for at in (0..).map(|hour| HOUR * hour + lasts.min(HOUR) / 2).take_while(|at| *at < lasts) {
+        dashboards(world, random, at, sizes);
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    /// For a fleet that is this part of the customer's. Ad hoc queries have fewer tasks and a burst has fewer
+    /// dashboards, so each takes about as long, and the fleet is as busy.
+    pub scale: f64,
+    pub join_bytes: u64,
+}
+
+/// These hours of the whole day, from now. The dashboards come at half past each, by night too.
+pub fn day(world: &mut World, random: &mut Random, hours: Range<u32>, sizes: Sizes) {
+    for (nth, hour) in (0..).zip(hours) {
+        let share = match hour % 24 {
+            9..17 => 0.115,
+            8 | 17 => 0.025,
+            _ => 0.03 / 14.0,
+        };
+        let per_hour = ADHOC_PER_HOUR * 8.0 * share;
+        let first = HOUR * nth + random.gap(HOUR.div_f64(per_hour));
+        adhoc(world, random, first..HOUR * (nth + 1), per_hour, sizes);
+        dashboards(world, random, HOUR * nth + HOUR / 2, sizes);
+    }
+}
+
+fn adhoc(world: &mut World, random: &mut Random, during: Range<Duration>, per_hour: f64, sizes: Sizes) {
+    let mut at = during.start;
+    while at < during.end {
         let (label, scans, cpu) = match random.fraction() {
             ..0.7 => ("adhoc", 1.0..200.0, Duration::from_secs(1)),
             ..0.97 => ("adhoc", 200.0..5000.0, Duration::from_secs(4)),
             _ => ("long", 5000.0..80_000.0, Duration::from_secs(15)),
         };
-        let (stages, user) = (join(random.magnitude(scans) as u32, cpu, join_bytes, random), random.within(0..600));
+        let scans = ((random.magnitude(scans) * sizes.scale) as u32).max(1);
+        let (stages, user) = (join(scans, cpu, sizes, random), random.within(0..600));
         world.submit(at, Shape { label: label.into(), class: Class::Adhoc, user, stages });
-        at += random.gap(HOUR.div_f64(ADHOC_PER_HOUR));
+        at += random.gap(HOUR.div_f64(per_hour));
     }
-    for batch in (0..).map(|hour| HOUR * hour + lasts.min(HOUR) / 2).take_while(|at| *at < lasts) {
-        for _ in 0..DASHBOARDS_PER_HOUR {
-            let (stages, user) = (tile(random.magnitude(1.0..33.0) as u32), 600 + random.within(0..20));
-            let shape = Shape { label: "dashboard".into(), class: Class::Dashboard, user, stages };
-            world.submit(batch + random.between(seconds(0..10)), shape);
-        }
+}
+
+fn dashboards(world: &mut World, random: &mut Random, at: Duration, sizes: Sizes) {
+    for _ in 0..(f64::from(DASHBOARDS_PER_HOUR) * sizes.scale) as u32 {
+        let (stages, user) = (tile(random.magnitude(1.0..33.0) as u32), 600 + random.within(0..20));
+        let shape = Shape { label: "dashboard".into(), class: Class::Dashboard, user, stages };
+        world.submit(at + random.between(seconds(0..10)), shape);
     }
 }
 
@@ -67,8 +100,10 @@ fn tile(scans: u32) -> Vec<StageShape> {
 
 /// A dimension is broadcast to a scan, a quarter of whose bytes are shuffled into a join and on into an aggregation.
 /// One query in five sums floats, which makes the aggregation volatile.
-fn join(scans: u32, cpu: Duration, join_bytes: u64, random: &mut Random) -> Vec<StageShape> {
-    let joins = (u64::from(scans) * SPLIT_BYTES / 4).div_ceil(join_bytes).min(2000) as u32;
+fn join(scans: u32, cpu: Duration, sizes: Sizes, random: &mut Random) -> Vec<StageShape> {
+    let joins =
+        (u64::from(scans) * SPLIT_BYTES / 4).div_ceil(sizes.join_bytes).min((2000.0 * sizes.scale) as u64).max(1)
+            as u32;
     let aggregations = scans.div_ceil(400);
     let (into, from) = (|partitions| Sink::Shuffle { partitions }, |stage| [(stage, Pattern::Partitioned)]);
     let mut stages = vec![
@@ -113,13 +148,17 @@ fn steady(world: &mut World, lasts: Duration, period: Duration, warning: Range<D
         let mut at = world.mischief.random.gap(mean);
         while at < lasts {
             let random = &mut world.mischief.random;
-            let warning = random.between(warning.clone());
-            let harm = if random.chance(0.8) { Harm::Notice { warning, lasts: warning } } else { Harm::Vanish };
+            let harm = reclaim(random, warning.clone());
             let gap = random.gap(mean);
             world.plan_fault(at, Fault::Harm { victims, harm, replaced_after: Some(refill.clone()) });
             at += gap;
         }
     }
+}
+
+pub fn reclaim(random: &mut Random, warning: Range<Duration>) -> Harm {
+    let warning = random.between(warning);
+    if random.chance(0.8) { Harm::Notice { warning, lasts: warning } } else { Harm::Vanish }
 }
 
 /// What a query on 2,500 workers meets under `brief`: in each `period` one worker vanishes, and another gets a notice.

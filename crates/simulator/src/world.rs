@@ -8,6 +8,7 @@ use holdfast_scheduler::{Counters, Time};
 
 use crate::Settings;
 use crate::agenda::Agenda;
+use crate::autoscaler::Autoscaler;
 use crate::check::{self, Violation};
 use crate::client::{self, Query};
 use crate::faults::Fault;
@@ -85,6 +86,7 @@ pub struct World {
     pub(crate) store: Store,
     pub(crate) workers: Vec<Worker>,
     pub(crate) coordinators: Vec<Coordinator>,
+    pub(crate) autoscaler: Option<Autoscaler>,
     pub(crate) queries: Vec<Query>,
     /// Those whose clients have not yet seen them end.
     pub(crate) open_queries: usize,
@@ -114,6 +116,7 @@ impl World {
             store: Store::new(&settings),
             workers: Vec::new(),
             coordinators: Vec::new(),
+            autoscaler: None,
             queries: Vec::new(),
             open_queries: 0,
             measures: Measures::default(),
@@ -174,6 +177,7 @@ impl World {
             Event::Client(query, event) => self.at_client(query, event),
             Event::Fault(fault) => self.inflict(fault),
             Event::Sample => {
+                self.run_autoscaler();
                 self.sample();
                 self.note_gap_in_coordinators();
                 self.feel_hangs();

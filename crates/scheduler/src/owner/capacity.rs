@@ -7,12 +7,19 @@ use std::collections::VecDeque;
 
 use super::Settings;
 
-/// The rest is room for recovery and for the next burst.
+/// The rest is room for recovery and for the next burst. Long queries get no such room, since they give way.
 const BUSY_SHARE: f64 = 0.6;
-/// Queued work is to be cleared in about the time that a new machine takes to arrive.
-const CLEAR_WITHIN_S: f64 = 60.0;
-/// The load is a mean of so many seconds, since that of one second swings widely.
-const MEAN_OF_SECONDS: usize = 30;
+/// Queued work is to be cleared in this part of the time that a new worker takes to come: a minute by default.
+const CLEAR_WITHIN_STARTS: f64 = 2.0 / 3.0;
+/// What a query has beyond the work of a short one, on the largest fleet, may take this many times as long. Machines
+/// that were bought to end it in a minute would spend longer starting and waiting to be removed than working.
+const BULK_PATIENCE: u64 = 4;
+/// The cores to keep fall by this part each second while fewer are wanted, so that data does not move with every lull.
+const KEPT_STEP: f64 = 0.03;
+/// Light load is packed on no less than this part of the fleet.
+const LEAST_KEPT_SHARE: f64 = 0.25;
+/// The load is a mean over this part of that time, since that of one second swings widely.
+const MEAN_OF_STARTS: f64 = 1.0 / 3.0;
 /// A queue counts once it has stood for so many seconds, and if it holds as many seconds of work.
 const STANDING_SECONDS: u32 = 3;
 /// What each second counts for in the mean of what a slot does, once the first seconds of a queue have passed.
@@ -33,8 +40,14 @@ pub(super) struct Sample {
     /// Queries wait for the store, and no worker gets a byte from it.
     pub store_is_silent: bool,
     pub served: f64,
+    /// The long lane's part of that.
+    pub served_long: f64,
     pub refused: f64,
     pub backlog: f64,
+    /// The work that new workers would be for. See [`Capacity::urgent_us`].
+    pub urgent: f64,
+    /// The work each second of a burst that is about to come.
+    pub foreseen: f64,
 }
 
 #[derive(Debug, Default)]
@@ -50,8 +63,12 @@ pub(super) struct Capacity {
     saturated_s: u32,
     /// How much longer the fleet may take to catch up after an outage.
     grace_s: u32,
-    /// The work served and refused in each of the latest seconds.
-    load: VecDeque<f64>,
+    /// For each of the latest seconds, the short lanes' work that was served or refused, and the long lane's.
+    load: VecDeque<(f64, f64)>,
+    /// The most cores that have been wanted lately.
+    kept: f64,
+    /// For how many seconds the fleet has had more than that, and has not shrunk.
+    surplus_s: u32,
 }
 
 impl Capacity {
@@ -59,6 +76,8 @@ impl Capacity {
     pub fn observe(&mut self, sample: Sample, settings: &Settings) {
         let Sample { workers, slots, served, backlog, .. } = sample;
         let stall_s = settings.stall_timeout.as_secs() as u32;
+        let has_surplus = f64::from(slots) > self.kept && slots >= self.latest.slots;
+        self.surplus_s = if has_surplus || self.surplus_s >= stall_s { self.surplus_s + 1 } else { 0 };
         self.latest = sample;
         self.peak =
             if slots >= self.peak.0 || self.peak.1 >= stall_s { (slots, 0) } else { (self.peak.0, self.peak.1 + 1) };
@@ -80,8 +99,26 @@ impl Capacity {
             seconds => (1.0 - served / f64::from(slots), LEAST_STEP.max(2.0 / f64::from(seconds + 3))),
         };
         self.shortfall += (shortfall - self.shortfall) * step;
-        self.load.push_front(served + sample.refused);
-        self.load.truncate(MEAN_OF_SECONDS);
+        self.load.push_front((served - sample.served_long + sample.refused, sample.served_long.min(slots.into())));
+        self.load.truncate(seconds_of(MEAN_OF_STARTS, settings) as usize);
+        self.kept = self.wanted_cores(settings).max(self.kept * (1.0 - KEPT_STEP));
+        if self.kept >= f64::from(slots) {
+            self.surplus_s = 0;
+        }
+    }
+
+    /// The part of the fleet that an autoscaler will keep. One that leaves a surplus for the stall timeout is at its least.
+    pub fn kept_share(&self, settings: &Settings) -> f64 {
+        let will_shrink = settings.max_workers > 0 && u64::from(self.surplus_s) < settings.stall_timeout.as_secs();
+        if will_shrink { (self.kept / f64::from(self.latest.slots.max(1))).clamp(LEAST_KEPT_SHARE, 1.0) } else { 1.0 }
+    }
+
+    /// How much of the work that one query has left is to be done within a minute.
+    pub fn urgent_us(&self, work_us: u64, settings: &Settings) -> u64 {
+        let most_slots = f64::from(settings.max_workers) * self.slots_per_worker();
+        let short_us = (most_slots * settings.long_after.as_micros() as f64) as u64;
+        let bulk_us = if settings.max_workers > 0 { work_us.saturating_sub(short_us) } else { 0 };
+        work_us - bulk_us + bulk_us / BULK_PATIENCE
     }
 
     /// Takes in workers that have come since the last sample, so that a fleet which has just woken is not taken for empty.
@@ -114,20 +151,27 @@ impl Capacity {
     }
 
     /// It follows a queue within seconds, and the load within half a minute.
-    pub fn wanted_cores(&self) -> f64 {
-        let Sample { slots, backlog, store_is_limit, .. } = self.latest;
+    pub fn wanted_cores(&self, settings: &Settings) -> f64 {
+        let Sample { slots, urgent, foreseen, store_is_limit, .. } = self.latest;
         // More workers would only wait for the store, and fewer might not keep it busy.
         if store_is_limit && slots > 0 {
             return slots.into();
         }
-        let queued = if slots == 0 || self.saturated_s >= STANDING_SECONDS { backlog } else { 0.0 };
-        let load = self.load.iter().sum::<f64>() / MEAN_OF_SECONDS as f64;
-        (load / BUSY_SHARE + queued / CLEAR_WITHIN_S) / (1.0 - self.shortfall).clamp(LEAST_EFFICIENCY, 1.0)
+        let queued = if slots == 0 || self.saturated_s >= STANDING_SECONDS { urgent } else { 0.0 };
+        let mean =
+            |of: fn(&(f64, f64)) -> f64| self.load.iter().map(of).sum::<f64>() / seconds_of(MEAN_OF_STARTS, settings);
+        let (short, long) = (mean(|it| it.0), mean(|it| it.1));
+        let work = (short + foreseen) / BUSY_SHARE + long.max(queued / seconds_of(CLEAR_WITHIN_STARTS, settings));
+        work / (1.0 - self.shortfall).clamp(LEAST_EFFICIENCY, 1.0)
     }
 
     pub fn slots_per_worker(&self) -> f64 {
         self.slots_per_worker.unwrap_or(USUAL_SLOTS)
     }
+}
+
+fn seconds_of(starts: f64, settings: &Settings) -> f64 {
+    (settings.worker_start.as_secs_f64() * starts).round().max(STANDING_SECONDS.into())
 }
 
 #[cfg(test)]
@@ -137,9 +181,9 @@ mod tests {
     /// The wanted workers after each of these seconds.
     fn signal(seconds: impl IntoIterator<Item = Sample>) -> Vec<u32> {
         let mut capacity = Capacity::default();
-        let wanted = |sample| {
-            capacity.observe(sample, &Settings::default());
-            (capacity.wanted_cores() / capacity.slots_per_worker()).ceil() as u32
+        let wanted = |sample: Sample| {
+            capacity.observe(Sample { urgent: sample.backlog, ..sample }, &Settings::default());
+            (capacity.wanted_cores(&Settings::default()) / capacity.slots_per_worker()).ceil() as u32
         };
         seconds.into_iter().map(wanted).collect()
     }
@@ -172,6 +216,14 @@ mod tests {
         let uneven = [lull, lull, Sample { served: 3.0 * 23.9, ..full }];
         assert_eq!(signal(uneven.repeat(20))[30..], [10; 30]);
         assert_eq!(signal([steady(); 30].into_iter().chain([full; 3]))[30..], [11, 11, 21]);
+    }
+
+    #[test]
+    fn long_queries_get_no_spare_room_and_the_bulk_of_one_may_wait() {
+        assert_eq!(signal([Sample { served_long: 23.9, ..steady() }; 30])[29], 6);
+        let settings = Settings { max_workers: 10, ..Settings::default() };
+        let urgent = |seconds: u64| Capacity::default().urgent_us(seconds * 1_000_000, &settings) / 1_000_000;
+        assert_eq!([30, 400, 4400].map(urgent), [30, 400, 1400]);
     }
 
     #[test]

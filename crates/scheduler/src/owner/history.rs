@@ -30,6 +30,11 @@ impl Shape {
         Self(hash::mix(class as u64, magnitude.into()))
     }
 
+    /// Like [`Self::of_new`], but long queries count too, and those that still run. Only the wanted workers go by it.
+    pub(super) fn of_any_new(class: Class, scan_bytes: u64) -> Self {
+        Self(hash::mix(Self::of_new(class, Some(scan_bytes)).0, 0))
+    }
+
     pub(super) fn of(acceptance: &Acceptance) -> Self {
         Self::new(&acceptance.context.user, &acceptance.sql)
     }

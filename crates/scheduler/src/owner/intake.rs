@@ -91,7 +91,8 @@ impl Scheduler {
 
     /// How many cores the fleet should have. Every coordinator arrives at about the same figure.
     pub fn wanted_cores(&self) -> u32 {
-        (self.shared.pressure.capacity.wanted_cores().ceil() as u32).max((!self.queries.is_empty()).into())
+        let cores = self.shared.pressure.capacity.wanted_cores(&self.shared.settings);
+        (cores.ceil() as u32).max((!self.queries.is_empty()).into())
     }
 
     pub fn wanted_workers(&self) -> u32 {
@@ -107,7 +108,8 @@ impl Scheduler {
             self.admissions[Class::Adhoc as usize].queue().take_while(|_| self.shared.now < self.offers_queue_until);
         let queued = queued.filter_map(|id| self.queries[id].offer_from_queue(&self.shared));
         let offers = stuck.chain(queued).take(MOST_OFFERS).collect();
-        codec::encode(&Demand { lanes, running, readers, offers, census: self.shared.census() })
+        let foreseen_us = (self.shared.pressure.bursts.foreseen() * 1e6) as u64;
+        codec::encode(&Demand { lanes, running, readers, offers, census: self.shared.census(), foreseen_us })
     }
 
     pub fn offered(&self) -> Offered {
@@ -152,7 +154,9 @@ impl Scheduler {
             store_is_silent: store_bytes_per_s == 0 && self.queries.values().any(|it| it.waits_for(Wait::Store)),
             ..Sample::default()
         };
-        self.shared.pressure.review(passed, sample, &self.shared.settings);
+        let Shared { now, pressure, settings, fleet, .. } = &mut self.shared;
+        pressure.review(*now, passed, sample, settings);
+        fleet.placement.pack(pressure.capacity.kept_share(settings));
     }
 
     fn review_backlog(&mut self) {
@@ -163,6 +167,8 @@ impl Scheduler {
             let (context, work_us) = (query.context(), query.backlog_us(&self.shared));
             let user = backlogs[query.lane() as usize].entry(&context.user).or_default();
             user.work_us += work_us;
+            let likely_us = work_us.max(query.presumed_work_us(&self.shared));
+            user.urgent_us += self.shared.pressure.capacity.urgent_us(likely_us, &self.shared.settings);
             if self.run_queue.contains(query.id()) && (work_us > 0 || !query.has_started()) {
                 user.oldest_us = Some(user.oldest_us.unwrap_or(i64::MAX).min(context.ledger_time_us));
             }

@@ -6,6 +6,7 @@
 mod action;
 mod admission;
 mod attribution;
+mod bursts;
 mod capacity;
 mod convoys;
 mod dispatch;

@@ -1,7 +1,8 @@
 //! Which worker gets a task.
 //!
 //! Coordinators push: `dispatch` says how far, and the worker alone decides what runs first. Here it is only a matter
-//! of spreading each lane evenly, and of finding the caches that have a task's data.
+//! of spreading each lane evenly, and of finding the caches that have a task's data. While an autoscaler is about to shrink
+//! the fleet, light load is packed on the workers that can stay. The others are *surplus*, and fall idle.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,6 +24,8 @@ const OTHER_HOMES: usize = 2;
 const FULL_LOAD: u32 = 64;
 /// A scan on a cold worker takes longer than one that shares a core, so such a worker counts as nearly full.
 const COLD_LOAD: u32 = FULL_LOAD - 1;
+/// A surplus worker counts as at least so full. It is still chosen before a task would wait, or crowd a worker's link.
+const SURPLUS_LOAD: u32 = FULL_LOAD / 2;
 /// Workers that are at risk are shunned only while one in so many is safe. Fewer would keep the whole fleet waiting.
 const SAFE_PARTS: usize = 2;
 
@@ -49,6 +52,7 @@ struct Candidate {
     attempts: [u32; 3],
     warming: bool,
     at_risk: bool,
+    is_surplus: bool,
 }
 
 /// Sorts the better choice first.
@@ -56,7 +60,8 @@ type Rank = (bool, u32, u32, u64, NodeId);
 
 impl Candidate {
     fn load(&self, attempts: u32) -> u32 {
-        attempts.saturating_mul(FULL_LOAD) / self.slots + if self.warming { COLD_LOAD } else { 0 }
+        let load = attempts.saturating_mul(FULL_LOAD) / self.slots + if self.warming { COLD_LOAD } else { 0 };
+        load.max(if self.is_surplus { SURPLUS_LOAD } else { 0 })
     }
 
     fn rank(&self, lane: Lane, id: NodeId, salt: u64) -> Rank {
@@ -78,6 +83,8 @@ struct Zone {
     slots: u32,
     attempts: u32,
     safe_workers: usize,
+    /// The workers that are not surplus, and their slots, as of the last packing.
+    kept: (u32, u32),
 }
 
 impl Zone {
@@ -93,11 +100,18 @@ pub(super) struct Placement {
     candidates: BTreeMap<NodeId, Candidate>,
     zones: Vec<Zone>,
     ring: BTreeMap<u64, NodeId>,
+    is_packed: bool,
 }
 
 impl Placement {
     pub fn new(me: NodeId) -> Self {
-        Self { salt: me.number(), candidates: BTreeMap::new(), zones: Vec::new(), ring: BTreeMap::new() }
+        Self {
+            salt: me.number(),
+            candidates: BTreeMap::new(),
+            zones: Vec::new(),
+            ring: BTreeMap::new(),
+            is_packed: false,
+        }
     }
 
     /// A worker with slow cores counts as a smaller one. Any slow worker or laggard is passed over like a worker whose caches are cold.
@@ -106,7 +120,8 @@ impl Placement {
         let slots = ((f64::from(info.slots) * health.capacity()).round() as u32).max(1);
         let attempts = std::array::from_fn(|lane| occupancy.mine[lane] + occupancy.reported.others[lane]);
         let warming = occupancy.reported.warming || health.is_last_choice();
-        let candidate = Candidate { zone, slots, attempts, warming, at_risk: health.is_at_risk };
+        let is_surplus = self.is_surplus(id);
+        let candidate = Candidate { zone, slots, attempts, warming, at_risk: health.is_at_risk, is_surplus };
         match self.candidates.insert(id, candidate) {
             Some(before) if before == candidate => return,
             Some(before) => self.unlist(id, before),
@@ -126,6 +141,38 @@ impl Placement {
                 self.ring.remove(&point);
             }
         }
+    }
+
+    /// Keeps this share of each zone's slots. Every coordinator keeps the same workers, those with the lowest ids.
+    pub fn pack(&mut self, share: f64) {
+        self.zones.iter_mut().for_each(|zone| zone.kept = (0, 0));
+        self.is_packed = share < 1.0;
+        let mut changed = Vec::new();
+        for (&id, candidate) in &self.candidates {
+            let Zone { kept: (workers, kept_slots), slots, .. } = &mut self.zones[candidate.zone.0];
+            let is_surplus = f64::from(*kept_slots) >= share * f64::from(*slots);
+            if !is_surplus {
+                (*workers, *kept_slots) = (*workers + 1, *kept_slots + candidate.slots);
+            }
+            changed.extend((is_surplus != candidate.is_surplus).then_some((id, *candidate)));
+        }
+        for (id, before) in changed {
+            let candidate = Candidate { is_surplus: !before.is_surplus, ..before };
+            self.each_list(id, before, |list, rank| list.remove(&rank));
+            self.each_list(id, candidate, |list, rank| list.insert(rank));
+            self.candidates.insert(id, candidate);
+        }
+    }
+
+    pub fn is_surplus(&self, id: NodeId) -> bool {
+        self.candidates.get(&id).is_some_and(|it| it.is_surplus)
+    }
+
+    /// The workers and slots that are not surplus, of that zone or else of all. `None` if there is no surplus.
+    pub fn kept(&self, zone: Option<ZoneId>) -> Option<(u32, u32)> {
+        let zones = self.zone_or_all(zone);
+        let kept = zones.iter().fold((0, 0), |(workers, slots), it| (workers + it.kept.0, slots + it.kept.1));
+        self.is_packed.then_some(kept)
     }
 
     fn unlist(&mut self, id: NodeId, candidate: Candidate) {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Settings;
 use super::admission::Running;
 use super::attribution::Census;
+use super::bursts::Bursts;
 use super::capacity::{Capacity, Sample};
 use super::query::Offer;
 use crate::{Time, hash};
@@ -48,6 +49,8 @@ pub(super) struct Demand {
     /// The queries that it asks its peers to take.
     pub offers: Vec<Offer>,
     pub census: Census,
+    /// The work each second of a burst that it foresees. A new coordinator has not seen the last one.
+    pub foreseen_us: u64,
 }
 
 impl Demand {
@@ -64,6 +67,8 @@ pub(super) struct LaneDemand {
     named_us: Vec<(String, u64)>,
     other_users: u64,
     others_us: u64,
+    /// The work that new workers would be for.
+    urgent_us: u64,
     /// When the oldest query that competes for workers was accepted, by a hash of its user's name.
     oldest_us: BTreeMap<u64, i64>,
     flow: Flow,
@@ -74,6 +79,7 @@ pub(super) struct LaneDemand {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct UserBacklog {
     pub work_us: u64,
+    pub urgent_us: u64,
     pub oldest_us: Option<i64>,
 }
 
@@ -88,6 +94,7 @@ struct Flow {
 #[derive(Debug, Default)]
 pub(super) struct Pressure {
     pub capacity: Capacity,
+    pub bursts: Bursts,
     own: [LaneDemand; 3],
     pub peers: Vec<Demand>,
     pub peers_out_of_memory: Vec<NodeId>,
@@ -149,6 +156,7 @@ impl Pressure {
     }
 
     pub fn set_backlog(&mut self, now: Time, lane: Lane, users: BTreeMap<&str, UserBacklog>, attempts: usize) {
+        self.own[lane as usize].urgent_us = users.values().map(|it| it.urgent_us).sum();
         let oldest = users.iter().filter_map(|(user, it)| Some((hash::text(user), it.oldest_us?)));
         self.own[lane as usize].oldest_us = oldest.clone().take(OLDEST_TOLD).collect();
         let before = std::mem::take(&mut self.lanes[lane as usize].oldest);
@@ -169,7 +177,7 @@ impl Pressure {
     }
 
     /// Call once a second, with the time since the last call. `fleet` need not say anything of the work.
-    pub fn review(&mut self, passed: Duration, mut fleet: Sample, settings: &Settings) {
+    pub fn review(&mut self, now: Time, passed: Duration, mut fleet: Sample, settings: &Settings) {
         for lane in Lane::ALL {
             let (own, state) = (&mut self.own[lane as usize], &mut self.lanes[lane as usize]);
             let Flow { refused_us, served_us, .. } = std::mem::take(&mut state.flow);
@@ -183,11 +191,14 @@ impl Pressure {
             fleet.served += served;
             fleet.refused += self.sum(lane, |it| it.flow.refused_us);
             fleet.backlog += self.sum(lane, LaneDemand::backlog_us);
+            fleet.urgent += self.sum(lane, |it| it.urgent_us);
         }
+        fleet.served_long = self.sum(Lane::Long, |it| it.flow.served_us);
+        self.bursts.observe(now, self.offered(Lane::Dashboard), settings);
+        fleet.foreseen = self.peers.iter().map(|it| it.foreseen_us as f64 / 1e6).fold(self.bursts.foreseen(), f64::max);
         self.capacity.observe(fleet, settings);
         for lane in Lane::ALL {
-            let offered = self.sum(lane, |it| it.flow.accepted_us + it.flow.refused_us);
-            let is_excess = self.time_for(lane, offered, settings) > Duration::from_secs(1);
+            let is_excess = self.time_for(lane, self.offered(lane), settings) > Duration::from_secs(1);
             let has_queue = self.expected_wait(lane, settings) > settings.longest_wait[lane as usize];
             let state = &mut self.lanes[lane as usize];
             state.excess_s = state.excess_s.saturating_add_signed(if is_excess { 1 } else { -1 }).min(LONGEST_BURST_S);
@@ -237,6 +248,11 @@ impl Pressure {
         let wait = self.time_for(lane, named_us as f64 / 1e6 + others, settings);
         (wait > self.limit(lane, settings))
             .then(|| (wait - settings.longest_wait[lane as usize]).min(LONGEST_RETRY_AFTER))
+    }
+
+    /// The work that came in the last second.
+    fn offered(&self, lane: Lane) -> f64 {
+        self.sum(lane, |it| it.flow.accepted_us + it.flow.refused_us)
     }
 
     fn limit(&self, lane: Lane, settings: &Settings) -> Duration {

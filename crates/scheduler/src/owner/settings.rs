@@ -22,6 +22,10 @@ pub struct Settings {
     pub longest_wait: [Duration; 3],
     /// How many workers an autoscaler may bring the fleet to.
     pub max_workers: u32,
+    /// How long it takes to add one.
+    pub worker_start: Duration,
+    /// A burst of dashboards is expected again after this time, unless it is zero.
+    pub burst_period: Duration,
     /// Queries of each class that may wait on one coordinator. More are refused.
     pub max_queued: usize,
     /// For drains, rebuilds and write-behind together, over the whole fleet.
@@ -63,6 +67,8 @@ impl Default for Settings {
             long_after: Duration::from_secs(5),
             longest_wait: [10, 20, 3600].map(Duration::from_secs),
             max_workers: 0,
+            worker_start: Duration::from_secs(90),
+            burst_period: Duration::from_secs(3600),
             max_queued: 4096,
             recovery_bytes_per_s: 128 << 30,
             span_zones_after: Duration::from_secs(3600),

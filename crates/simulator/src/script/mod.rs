@@ -18,6 +18,7 @@
 //! cut-off owner 1h                # from the store and the catalog
 //! queries-at-once 20              # for those that are accepted from now on
 //! churn brief 1h                  # see `profiles`, also for `traffic`
+//! autoscale 400 churn=10min       # up to so many cores; see `autoscaler`, and `profiles` for `day`
 //! until ended
 //! expect complete = 1             # any of `figures`, with =, <= or >=
 //! ```
@@ -32,6 +33,7 @@ use holdfast_protocol::{Repeatability, Sink, StageId};
 
 use self::line::{Line, parse};
 pub use self::profile::stages_of_profile;
+use crate::autoscaler::Policy;
 use crate::check::Violation;
 use crate::faults::{Direction, Fault, Harm};
 use crate::figures::Figures;
@@ -131,6 +133,12 @@ impl Player {
                 }
             }
             "traffic" => profiles::traffic(world, &mut self.random, line.word()?, line.or("join", 250_000_000)?),
+            "day" => {
+                let sizes =
+                    profiles::Sizes { scale: line.or("scale", 1.0)?, join_bytes: line.or("join", 250_000_000)? };
+                profiles::day(world, &mut self.random, line.word()?..line.word()?, sizes);
+            }
+            "autoscale" => world.autoscale(policy(&mut line)?),
             "churn" => {
                 let profile: String = line.word()?;
                 profiles::churn(world, &profile, line.word()?, line.or("times", 1.0)?)
@@ -259,6 +267,8 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("dead-after", &mut settings.owner.dead_after)?;
     line.update("stall", &mut settings.owner.stall_timeout)?;
     line.update("max-workers", &mut settings.owner.max_workers)?;
+    line.update("worker-start", &mut settings.owner.worker_start)?;
+    line.update("burst-period", &mut settings.owner.burst_period)?;
     line.update("endless-tasks", &mut settings.endless_tasks)?;
     line.update("pools", &mut settings.pools)?;
     line.update("zones", &mut settings.zones)?;
@@ -291,6 +301,19 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     configure_links(&mut settings.links, line)?;
     settings.store_bytes_per_s = line.or("store-bandwidth", settings.store_bytes_per_s as u64)? as f64;
     Ok(settings)
+}
+
+/// The defaults are the chart's.
+fn policy(line: &mut Line) -> Result<Policy, Error> {
+    let no_spot_from = line.or("no-spot-from", Duration::ZERO)?;
+    Ok(Policy {
+        cores: line.or("least", 0)?..line.word()?,
+        start: line.or("start", Duration::from_secs(90))?,
+        sync: line.or("sync", Duration::from_secs(15))?,
+        hold: line.or("hold", Duration::from_secs(60))?,
+        churn: line.optional("churn")?,
+        no_spot: no_spot_from..no_spot_from + line.or("no-spot-for", Duration::ZERO)?,
+    })
 }
 
 fn configure_links(links: &mut Links, line: &mut Line) -> Result<(), Error> {

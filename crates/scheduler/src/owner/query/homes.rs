@@ -104,12 +104,18 @@ impl Homes {
         keys: &[Option<u64>],
         task_bytes: u64,
     ) -> Vec<Option<NodeId>> {
-        let all_slots = zone.map_or(placement.slots(), |zone| placement.slots_in(zone)).max(1);
+        // A scan leaves the surplus workers alone if the others can start all its tasks at once, and as fast.
+        let fits = |&(workers, slots): &(u32, u32)| {
+            keys.len() <= if task_bytes < LINK_FILLING_BYTES { slots } else { workers } as usize
+        };
+        let kept_slots = placement.kept(zone).filter(fits).map(|(_, slots)| slots);
+        let all_slots = kept_slots.unwrap_or(zone.map_or(placement.slots(), |zone| placement.slots_in(zone))).max(1);
         let mut homes = Vec::with_capacity(keys.len());
         for keys in keys.chunks(window(placement) as usize) {
             let mut counts = BTreeMap::<NodeId, u64>::new();
             let share = |worker| {
-                let slots = u64::from(placement.slots_of(worker));
+                let is_left_alone = kept_slots.is_some() && placement.is_surplus(worker);
+                let slots = if is_left_alone { 0 } else { u64::from(placement.slots_of(worker)) };
                 let even = (keys.len() as u64 * slots).div_ceil(all_slots.into());
                 if task_bytes < LINK_FILLING_BYTES { even.max(slots) } else { even }
             };

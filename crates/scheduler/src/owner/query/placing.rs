@@ -69,7 +69,8 @@ impl Placing<'_> {
         }
         let Some(fallback) = self.least_busy(first) else {
             // The first task may be particular about its worker, which must not hold up the others.
-            let mut others = pending.iter().skip(1).take(OTHERS_TRIED);
+            let may_differ = |&&index: &&u32| self.is_particular(first) || self.is_particular(index);
+            let mut others = pending.iter().skip(1).take(OTHERS_TRIED).filter(may_differ);
             return others.find_map(|&index| Some((index, self.least_busy(index)?)));
         };
         if self.stage.task(first).has_finished() || self.stage.task(first).is_cut() {
@@ -195,6 +196,7 @@ impl Placing<'_> {
     fn is_ideal(&self, index: u32, worker: NodeId) -> bool {
         self.placement.is_in(worker, self.zone)
             && self.placement.is_free(worker, self.lane)
+            && !self.placement.is_surplus(worker)
             && self.suits(index, worker)
     }
 
@@ -219,6 +221,11 @@ impl Placing<'_> {
     /// The workers that are already making what the task's next attempt would.
     fn rivals(&self, index: u32) -> impl Iterator<Item = NodeId> {
         self.attempts.rivals(self.stage.task_id(index), self.stage.need().next_piece(index)).map(|it| it.worker)
+    }
+
+    fn is_particular(&self, index: u32) -> bool {
+        let retries = self.stage.retries(index);
+        retries.failed_on().is_some() || !retries.tried().is_empty() || self.rivals(index).next().is_some()
     }
 
     /// Not beside another attempt of the same task, nor where it has failed if there is a choice.

@@ -9,6 +9,8 @@ use super::Query;
 use crate::owner::Shared;
 use crate::owner::dispatch::Listing;
 
+const PRESUMED_AFTER_MS: u64 = 3000;
+
 impl Query {
     /// `None` unless it competes for workers.
     pub fn priority(&self, shared: &Shared) -> Option<Priority> {
@@ -40,6 +42,14 @@ impl Query {
             () if self.is_paused(shared) => 0,
             () => self.work_left_us(),
         }
+    }
+
+    /// A guess at the work that it has left, from what queries like it are turning out to need. Its bytes say nothing of
+    /// a join's stages that are not planned yet. It holds only for one that has waited, as the small ones have gone by then.
+    pub fn presumed_work_us(&self, shared: &Shared) -> u64 {
+        let has_waited = self.recorder.age_ms(shared.now) >= PRESUMED_AFTER_MS && !self.is_paused(shared);
+        let presumed_us = has_waited.then(|| self.workload.presumed_us(shared)).flatten();
+        presumed_us.map_or(0, |us| us.saturating_sub(self.workload.work_us() - self.work_left_us()))
     }
 
     /// The work that it has done since this was last asked.

@@ -82,6 +82,16 @@ impl Workload {
         self.usual_us.unwrap_or(self.expected.work_us)
     }
 
+    /// What other new queries of its size need, if its own shape has no history.
+    pub fn presumed_us(&self, shared: &Shared) -> Option<u64> {
+        let kin = shared.history.of(self.kin()).filter(|_| shared.history.of(self.shape).is_none())?;
+        Some(kin.scaled_to(self.measured.scan_bytes).work_us)
+    }
+
+    fn kin(&self) -> Shape {
+        Shape::of_any_new(self.class, self.measured.scan_bytes)
+    }
+
     /// The work by which it is ranked: what is left of it. Work that its shape did not foretell stays counted when it is
     /// done, since a query that has gone on for so long is likely to have as much again in stages that are not defined yet.
     pub fn ranked_work_us(&self) -> u64 {
@@ -141,12 +151,18 @@ impl Workload {
         if usual.alone_us <= long_after_us && self.longest_attempt_us() > long_after_us {
             shared.history.set(self.shape, self.measured);
         }
+        if self.is_new && shared.history.of(self.kin()).is_none_or(|kin| kin.work_us < self.measured.work_us) {
+            shared.history.learn(self.kin(), self.measured);
+        }
         self.lane = lane;
     }
 
     /// The query has completed, all of it under this owner.
     pub fn teach(&self, shared: &mut Shared) {
         shared.history.learn(self.shape, self.measured);
+        if self.is_new {
+            shared.history.learn(self.kin(), self.measured);
+        }
         if self.is_new && self.lane != Lane::Long {
             for scan_bytes in [Some(self.measured.scan_bytes), None] {
                 shared.history.learn(Shape::of_new(self.class, scan_bytes), self.measured);

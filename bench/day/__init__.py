@@ -1,0 +1,1 @@
+"""The day of a fleet that follows its load."""
