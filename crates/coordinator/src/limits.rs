@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_net::{SetupError, User, watch_file};
 use holdfast_protocol::{
-    Concurrency, ErrorCode, Limits, QueryError, trino_bytes as bytes, trino_milliseconds as milliseconds,
+    Concurrency, CpuQuota, ErrorCode, Limits, QueryError, trino_bytes as bytes, trino_milliseconds as milliseconds,
 };
 use holdfast_sql::statement::guards;
 use serde::Deserialize;
@@ -19,6 +19,8 @@ const UNREAD: &str = "result_max_unread_size";
 /// Only a session sets it, and it is not accepted with the query, whose planning is over by then.
 const PLANNING_TIME: &str = "query_max_planning_time";
 const AT_ONCE: &str = "queries_at_once";
+const CPU_LIMIT: &str = "hard_cpu_limit";
+const CPU_PERIOD: &str = "cpu_quota_period";
 
 type Field = fn(&mut Limits) -> &mut Option<u64>;
 type Parser = fn(&str) -> Option<u64>;
@@ -50,6 +52,8 @@ struct Rule {
     members: Vec<String>,
     limits: Limits,
     at_once: Option<u32>,
+    cpu_limit_ms: Option<u64>,
+    cpu_period_ms: Option<u64>,
 }
 
 /// A user's own entry goes before those of the user's groups, and those before the default.
@@ -75,14 +79,27 @@ impl Rules {
                 false => Ok(rules),
             }
         };
-        Ok(Self { default: Rule::parse(file.default)?, groups: named(file.group)?, users: named(file.user)? })
+        let rules = Self { default: Rule::parse(file.default)?, groups: named(file.group)?, users: named(file.user)? };
+        let lacks_period = |rule: &Rule| rule.cpu_limit_ms.is_some() && rules.cpu_quota(rule).is_none();
+        match rules.groups.iter().chain(&rules.users).any(lacks_period) || lacks_period(&rules.default) {
+            true => Err(format!("{CPU_LIMIT} needs a {CPU_PERIOD}, beside it or in [default]")),
+            false => Ok(rules),
+        }
+    }
+
+    /// The limit and its period, in milliseconds.
+    fn cpu_quota(&self, rule: &Rule) -> Option<(u64, u64)> {
+        rule.cpu_limit_ms.zip(rule.cpu_period_ms.or(self.default.cpu_period_ms))
+    }
+
+    /// Those of this file that the user is known to be in.
+    pub fn groups_of(&self, user: &User) -> impl Iterator<Item = &String> {
+        self.groups.iter().filter(|rule| rule.has_member(user)).map(|rule| &rule.name)
     }
 
     pub fn limits(&self, user: &User, session: &BTreeMap<String, String>) -> Result<Limits, QueryError> {
         let own = self.users.iter().find(|rule| rule.name == user.name);
-        let groups = self.groups.iter().filter(|rule| {
-            rule.members.contains(&user.name) || user.groups.iter().flatten().any(|it| *it == rule.name)
-        });
+        let groups = self.groups.iter().filter(|rule| rule.has_member(user));
         // Whoever's groups are not known may be in any one. Such a group takes away, and gives nothing.
         let possible = self.groups.iter().filter(|_| user.groups.is_none());
         let mut limits = Limits {
@@ -106,7 +123,16 @@ impl Rules {
             *limit = Some(limit.filter(|_| name != UNREAD).map_or(asked, |limit| limit.min(asked)));
         }
         // To count the queries in a possible group's account would take the places of its members.
-        let at_once = possible.chain([&self.default]).filter_map(|rule| rule.at_once).min();
+        let otherwise = possible.chain([&self.default]);
+        let rate = |&(cpu_ms, period_ms): &(u64, u64)| (u128::from(cpu_ms) << 64) / u128::from(period_ms);
+        let quota = otherwise.clone().filter_map(|rule| self.cpu_quota(rule)).min_by_key(rate);
+        let of_user = (format!("user {}", user.name), own.and_then(|rule| self.cpu_quota(rule)).or(quota));
+        let accounts =
+            groups.clone().map(|rule| (format!("group {}", rule.name), self.cpu_quota(rule))).chain([of_user]);
+        let quota =
+            |(account, it): (_, Option<_>)| it.map(|(cpu_ms, period_ms)| CpuQuota { account, cpu_ms, period_ms });
+        limits.cpu_quotas = accounts.filter_map(quota).collect();
+        let at_once = otherwise.filter_map(|rule| rule.at_once).min();
         let of_user = (format!("user {}", user.name), own.and_then(|rule| rule.at_once).or(at_once));
         let accounts = groups.map(|rule| (format!("group {}", rule.name), rule.at_once)).chain([of_user]);
         limits.concurrency =
@@ -116,6 +142,10 @@ impl Rules {
 }
 
 impl Rule {
+    fn has_member(&self, user: &User) -> bool {
+        self.members.contains(&user.name) || user.groups.iter().flatten().any(|it| *it == self.name)
+    }
+
     fn parse(table: toml::Table) -> Result<Self, String> {
         let mut rule = Self::default();
         for (key, value) in table {
@@ -124,6 +154,11 @@ impl Rule {
                 "name" => rule.name = value.try_into().map_err(wrong)?,
                 "users" => rule.members = value.try_into().map_err(wrong)?,
                 AT_ONCE => rule.at_once = Some(value.try_into::<std::num::NonZeroU32>().map_err(wrong)?.get()),
+                CPU_LIMIT | CPU_PERIOD => {
+                    let ms = milliseconds(value.try_into::<String>().map_err(wrong)?.trim()).filter(|&ms| ms > 0);
+                    let ms = ms.ok_or_else(|| format!("{key} is a time above zero, such as '10m', '2h' or '1d'"))?;
+                    *if key == CPU_LIMIT { &mut rule.cpu_limit_ms } else { &mut rule.cpu_period_ms } = Some(ms);
+                }
                 _ => {
                     let known = property(&key, &value.try_into::<String>().map_err(wrong)?).map_err(|it| it.message)?;
                     let (field, limit) = known.ok_or_else(|| format!("there is no limit '{key}'"))?;
@@ -223,6 +258,27 @@ mod tests {
         assert_eq!(of("cat", None), (Some(1000), 600_000, vec![2]));
         assert_eq!(of("bob", None), (Some(2000), 86_400_000, vec![2]));
         assert_eq!(of("ann", None), (Some(3000), 600_000, vec![9]));
+    }
+
+    #[test]
+    fn a_cpu_quota_is_for_a_whole_group_and_otherwise_for_each_user() {
+        let file = r#"
+            default = { hard_cpu_limit = "5s", cpu_quota_period = "1m" }
+            group = [{ name = "etl", users = ["ann"], hard_cpu_limit = "9s", cpu_quota_period = "1h" }]
+            user = [{ name = "ann", hard_cpu_limit = "7s" }]
+        "#;
+        let of = |name: &str, groups| {
+            let limits = Rules::parse(file).unwrap().limits(&User { groups, ..User::named(name) }, &BTreeMap::new());
+            let quotas = limits.unwrap().cpu_quotas.into_iter();
+            Vec::from_iter(quotas.map(|it| format!("{} {} {}", it.account, it.cpu_ms, it.period_ms)))
+        };
+        assert_eq!(of("ann", Some(Vec::new())), ["group etl 9000 3600000", "user ann 7000 60000"]);
+        assert_eq!(of("bob", Some(Vec::new())), ["user bob 5000 60000"]);
+        assert_eq!(of("bob", None), ["user bob 9000 3600000"]);
+        for slip in ["default.hard_cpu_limit = '1h'", "default.cpu_quota_period = '0s'", "default.hard_cpu_limit = 1"] {
+            assert!(Rules::parse(slip).is_err(), "{slip}");
+        }
+        assert!(limits("ann", &[(CPU_LIMIT, "1d")]).is_err());
     }
 
     #[test]

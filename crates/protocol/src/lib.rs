@@ -35,7 +35,7 @@ pub use health::{Examination, Findings, LinkRates, Measurements, Reading, Sickne
 pub use heartbeat::Heartbeat;
 pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId, Timeline};
 pub use job::{JOB_ID_PREFIX, JOB_USER, is_id_of_job};
-pub use limits::{Concurrency, Limits};
+pub use limits::{Concurrency, CpuQuota, Limits};
 pub use lock::Lock;
 pub use log::{
     Acceptance, Access, Change, Choice, Clearance, Ending, Entry, Origin, Outcome, PageAddress, PageLookup, Probation,

@@ -18,6 +18,16 @@ pub struct Limits {
     /// How far its result may get ahead of its reader before it pauses.
     pub unread_bytes: Option<u64>,
     pub concurrency: Vec<Concurrency>,
+    pub cpu_quotas: Vec<CpuQuota>,
+}
+
+/// The query waits while this account has used so much CPU time. It regains as much in each period.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CpuQuota {
+    /// Names a user or a group.
+    pub account: String,
+    pub cpu_ms: u64,
+    pub period_ms: u64,
 }
 
 /// The query waits while so many of this account's are running, on all coordinators together.

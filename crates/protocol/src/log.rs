@@ -162,6 +162,9 @@ pub struct Origin {
     /// Labels of the client's choosing, such as a team or a job.
     #[serde(default)]
     pub tags: Vec<String>,
+    /// Its user's, when it was sent.
+    #[serde(default)]
+    pub groups: Vec<String>,
 }
 
 /// The winners of a volatile stage, fixed before anything reads them.

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use holdfast_net::{Directory, Sender, SetupError, User};
-use holdfast_protocol::{Access, Clearance, Limits, QueryError, QueryLog};
+use holdfast_protocol::{Access, Clearance, Limits, Origin, QueryError, QueryLog};
+use itertools::Itertools;
 use tokio::sync::watch;
 
 use super::Rules;
 use crate::history::Rights;
 use crate::{Settings, limits};
+
+const MOST_UNNAMED_GROUPS: usize = 32;
 
 pub struct AccessControl {
     directory: Directory,
@@ -41,6 +44,16 @@ impl AccessControl {
     /// The limits of a query for which the user has set these session properties.
     pub fn limits(&self, user: &User, properties: &BTreeMap<String, String>) -> Result<Limits, QueryError> {
         self.limits.borrow().limits(user, properties)
+    }
+
+    /// The sender's origin, with its user's groups. A token may have hundreds, so those that no file names are cut short.
+    pub fn origin_of(&self, sender: &Sender) -> Origin {
+        let Ok(user) = sender.permitted() else { return sender.origin.clone() };
+        let (rules, limits) = (self.rules(), self.limits.borrow());
+        let (named, others): (Vec<_>, Vec<_>) = user.groups.iter().flatten().partition(|it| rules.name_group(it));
+        let of_files = rules.groups_of(&user.name).into_iter().chain(limits.groups_of(user));
+        let groups = of_files.chain(named).chain(others.into_iter().take(MOST_UNNAMED_GROUPS));
+        Origin { groups: groups.sorted().dedup().cloned().collect(), ..sender.origin.clone() }
     }
 
     /// Fails if the fleet's figures could tell the user of something that the rules deny.

@@ -102,11 +102,12 @@ impl Line {
     fn new(at_us: i64, origin: Option<&Origin>, mut fields: Value) -> Self {
         let at = DateTime::from_timestamp_micros(at_us).unwrap_or_default();
         fields["at"] = at.to_rfc3339_opts(SecondsFormat::Micros, true).into();
-        if let Some(Origin { principal, source, address, tags }) = origin {
+        if let Some(Origin { principal, source, address, tags, groups }) = origin {
             for (name, value) in [("principal", principal), ("source", source), ("address", address)] {
                 fields[name] = value.as_str().into();
             }
             fields["tags"] = tags.as_slice().into();
+            fields["groups"] = groups.as_slice().into();
         }
         Self { day: at.date_naive(), json: format!("{fields}\n"), unabridged: None }
     }

@@ -1,6 +1,6 @@
 //! Reads and writes the history's Parquet files, which are small enough to be held whole.
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::array::{AsArray, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Int64Type, TimestampMicrosecondType};
 use bytes::Bytes;
@@ -36,7 +36,7 @@ pub fn write(merged: Vec<Bytes>, rows: &[Row]) -> Result<Vec<u8>> {
     let mut writer = writer()?;
     for file in merged {
         for batch in ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(BATCH_ROWS).build()? {
-            writer.write(&batch?)?;
+            writer.write(&with_all_columns(&batch?)?)?;
         }
     }
     for some in rows.chunks(BATCH_ROWS) {
@@ -84,12 +84,22 @@ pub fn copy_rows(file: Bytes, mut is_wanted: impl FnMut((i64, i64)) -> bool) -> 
         ends.extend(times(&batch, "end"));
         let texts = batch["query"].as_string_view().iter().flatten();
         line_bytes += texts.map(|sql| LINE_BYTES_BESIDE_SQL + sql.len() as u64).sum::<u64>();
-        writer.write(&batch)?;
+        writer.write(&with_all_columns(&batch)?)?;
     }
     let (copy, rows) = (writer.into_inner()?, ends.len() as u64);
     let (created, end) = (Period::of(created.into_iter()), Period::of(ends.into_iter()));
     let file = File { name: String::new(), rows, bytes: copy.len() as u64, line_bytes, created, end, written_at_us: 0 };
     Ok(Some((copy, file)))
+}
+
+/// The columns that were added after a file was written are NULL.
+fn with_all_columns(batch: &RecordBatch) -> Result<RecordBatch> {
+    let schema = row::schema();
+    let columns = schema.fields().iter().map(|field| {
+        let stored = batch.column_by_name(field.name()).cloned();
+        stored.unwrap_or_else(|| new_null_array(field.data_type(), batch.num_rows()))
+    });
+    Ok(RecordBatch::try_new(schema.clone(), columns.collect())?)
 }
 
 fn times(batch: &RecordBatch, column: &str) -> Vec<i64> {

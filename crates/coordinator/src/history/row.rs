@@ -41,6 +41,8 @@ pub struct Row {
     source: Option<String>,
     #[serde(default)]
     tags: Vec<String>,
+    #[serde(default)]
+    groups: Vec<String>,
     address: Option<String>,
     catalog: Option<String>,
     schema: Option<String>,
@@ -101,7 +103,7 @@ pub fn schema() -> SchemaRef {
     to_batch(&[]).schema()
 }
 
-/// Users never see the columns whose names begin with an underscore.
+/// Users never see the columns whose names begin with an underscore. New columns go last, since older files lack them.
 pub fn to_batch(rows: &[Row]) -> RecordBatch {
     let texts = |of: fn(&Row) -> Option<&String>| Arc::new(StringViewArray::from_iter(rows.iter().map(of))) as ArrayRef;
     let numbers = |of: fn(&Row) -> Option<u64>| {
@@ -150,6 +152,7 @@ pub fn to_batch(rows: &[Row]) -> RecordBatch {
         ("_credential", numbers(|row| row.rights.credential)),
         ("_groups", Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>(groups))),
         ("_has_barrier", Arc::new(BooleanArray::from_iter(rows.iter().map(|row| Some(row.rights.has_barrier))))),
+        ("groups", lists(|row| &row.groups)),
     ];
     RecordBatch::try_from_iter_with_nullable(columns.map(|(name, values)| (name, values, true)))
         .expect("every column has one value for each row")

@@ -130,3 +130,19 @@ async fn a_file_that_one_fold_does_not_find_stays_in_the_table() {
 
     assert_eq!(numbers_in(&history, &history.latest_manifest().await.unwrap()).await, [0, 1]);
 }
+
+#[test]
+fn a_file_from_before_a_column_was_added_is_merged_and_copied() {
+    let line = br#"{"id": "q", "at": "2027-01-01T00:00:00Z", "user": "ann", "sql": "", "state": "", "groups": ["a"]}"#;
+    let rows = [row::Row::parse(line).unwrap()];
+    let (mut batch, mut old) = (row::to_batch(&rows), Vec::new());
+    batch.remove_column(batch.schema().index_of("groups").unwrap());
+    let mut writer = parquet::arrow::ArrowWriter::try_new(&mut old, batch.schema(), None).unwrap();
+    writer.write(&batch).and_then(|()| writer.close()).unwrap();
+
+    let (copy, _) = parquet_files::copy_rows(old.clone().into(), |_| true).unwrap().unwrap();
+    let merged = bytes::Bytes::from(parquet_files::write(vec![old.into(), copy.into()], &rows).unwrap());
+    let batch = parquet::arrow::arrow_reader::ParquetRecordBatchReader::try_new(merged, 9).unwrap().next();
+    let groups = &batch.unwrap().unwrap()["groups"];
+    assert_eq!([0, 1, 2].map(|row| groups.is_null(row)), [true, true, false]);
+}

@@ -52,7 +52,8 @@ async fn accept_or_refuse(
         Err(error) => error,
     };
     let (sql, catalog, schema) = (&submission.sql, submission.catalog.as_deref(), submission.schema.as_deref());
-    let (user, origin, rights) = (sender.acts_as(), &sender.origin, &service.node.access.rights_of(&sender));
+    let access = &service.node.access;
+    let (user, origin, rights) = (sender.acts_as(), &access.origin_of(&sender), &access.rights_of(&sender));
     let statement = Statement { user, origin, rights, sent_at_us, id: &id, sql, catalog, schema };
     service.node.audit.refused(&service.node.ledger, statement, &error).await?;
     if error.code != ErrorCode::Overloaded {

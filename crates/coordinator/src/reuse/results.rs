@@ -54,6 +54,7 @@ impl KeptResult {
             worker_memory_bytes,
             unread_bytes,
             concurrency: _,
+            cpu_quotas: _,
         } = *limits;
         let used = [
             (self.execution_ms, run_ms),

@@ -95,7 +95,7 @@ pub async fn start(
         }
         let [catalog, schema] = ["x-trino-catalog", "x-trino-schema"].map(|name| session.header(name));
         let (catalog, schema) = (catalog.as_deref(), schema.as_deref());
-        let (user, origin) = (session.sender.acts_as(), &session.sender.origin);
+        let (user, origin) = (session.sender.acts_as(), &trino.service.node.access.origin_of(&session.sender));
         let rights = &trino.service.node.access.rights_of(&session.sender);
         let statement = Statement { user, origin, rights, sent_at_us, id: id.as_str(), sql, catalog, schema };
         let (audit, ledger) = (&trino.service.node.audit, &trino.service.node.ledger);
@@ -246,7 +246,8 @@ async fn hold(
     sent: Sent,
 ) -> Result<Started, QueryError> {
     let (node, deadline) = (&trino.service.node, deadline(trino, sender, &submission, sent)?);
-    let (user, origin, rights) = (&sender.permitted()?.name, sender.origin.clone(), node.access.rights_of(sender));
+    let (user, origin, rights) =
+        (&sender.permitted()?.name, node.access.origin_of(sender), node.access.rights_of(sender));
     let (ledger_time_us, timeline) = (Some(clock(node)?.now_us()), node.ledger.timeline()?);
     let held =
         Held { user: user.clone(), origin, rights, submission, sent_at_us: sent.wall_us, ledger_time_us, timeline };

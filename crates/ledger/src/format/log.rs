@@ -171,6 +171,7 @@ message!(Origin for live::Origin {
     source: String = (string, tag = "2"),
     address: String = (string, tag = "3"),
     tags: Vec<String> = (string, repeated, tag = "4"),
+    groups: Vec<String> = (string, repeated, tag = "5"),
 });
 
 message!(Change for live::Change {
@@ -217,6 +218,13 @@ message!(Limits for live::Limits {
     concurrency: Vec<Concurrency> = (message, repeated, tag = "7"),
     memory_bytes: Option<u64> = (uint64, optional, tag = "8"),
     worker_memory_bytes: Option<u64> = (uint64, optional, tag = "9"),
+    cpu_quotas: Vec<CpuQuota> = (message, repeated, tag = "10"),
+});
+
+message!(CpuQuota for live::CpuQuota {
+    account: String = (string, tag = "1"),
+    cpu_ms: u64 = (uint64, tag = "2"),
+    period_ms: u64 = (uint64, tag = "3"),
 });
 
 message!(Concurrency for live::Concurrency {

@@ -86,6 +86,7 @@ fn origin(principal: &User, parts: &Parts) -> Origin {
         // Anybody can send that header, so the address that we saw ourselves is always there too.
         address: told("x-forwarded-for").map(|first| format!("{first} via {peer}")).unwrap_or(peer),
         tags: tags(&parts.headers),
+        groups: Vec::new(),
     }
 }
 

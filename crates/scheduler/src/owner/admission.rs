@@ -8,6 +8,7 @@ use holdfast_protocol::{Concurrency, QueryContext, QueryId};
 use serde::{Deserialize, Serialize};
 
 use super::pressure::Demand;
+use super::quotas::Quotas;
 use crate::Time;
 
 /// Beyond its limit a queue has a quarter more for users who have little waiting, so that a flood refuses only its own.
@@ -96,7 +97,7 @@ impl Accounts {
         })
     }
 
-    pub fn summary(&self, classes: &[Admission], peers: &[Demand]) -> BTreeMap<String, Running> {
+    pub fn summary(&self, classes: &[Admission], peers: &[Demand], quotas: &Quotas) -> BTreeMap<String, Running> {
         let mut summary = self.running.clone();
         for (_, first) in classes.iter().flat_map(|class| class.users.values()).filter_map(|user| user.waiting.front())
         {
@@ -104,7 +105,7 @@ impl Accounts {
             // One that could not start for another limit has no claim on a place.
             let is_else_free =
                 |limit: &&Concurrency| limits.iter().all(|it| it == *limit || self.has_place(first, it, peers));
-            for limit in limits.iter().filter(is_else_free) {
+            for limit in limits.iter().filter(is_else_free).filter(|_| !quotas.is_exhausted(first)) {
                 let since = &mut summary.entry(limit.account.clone()).or_default().waiting_since_us;
                 *since = Some(since.unwrap_or(i64::MAX).min(first.ledger_time_us));
             }
@@ -164,13 +165,19 @@ impl Admission {
         accounts.count(context, 1);
     }
 
-    pub fn admit_next(&mut self, limit: usize, accounts: &mut Accounts, peers: &[Demand]) -> Option<QueryId> {
+    pub fn admit_next(
+        &mut self,
+        limit: usize,
+        accounts: &mut Accounts,
+        peers: &[Demand],
+        quotas: &Quotas,
+    ) -> Option<QueryId> {
         if self.waiting == 0 || self.running.len() >= limit {
             return None;
         }
         let may_run = |user: &&mut UserQueries| {
             user.running < limit - limit / LEFT_PARTS
-                && user.waiting.front().is_some_and(|(_, first)| accounts.allow(first, peers))
+                && user.waiting.front().is_some_and(|(_, it)| !quotas.is_exhausted(it) && accounts.allow(it, peers))
         };
         let user =
             self.users.values_mut().filter(may_run).min_by_key(|it| (it.running, it.waiting[0].1.ledger_time_us))?;
@@ -236,9 +243,10 @@ mod tests {
         for (user, query) in [("ann", "a1"), ("ann", "a2"), ("ann", "a3"), ("bob", "b1")] {
             admission.enqueue(query.parse().unwrap(), of(user));
         }
-        let order: Vec<_> = std::iter::from_fn(|| admission.admit_next(3, &mut Accounts::default(), &[]))
-            .map(|id| id.to_string())
-            .collect();
+        let order: Vec<_> =
+            std::iter::from_fn(|| admission.admit_next(3, &mut Accounts::default(), &[], &Quotas::default()))
+                .map(|id| id.to_string())
+                .collect();
         assert_eq!(order, ["a1", "b1", "a2"]);
         assert_eq!(admission.waiting(), 1);
     }
@@ -249,7 +257,10 @@ mod tests {
         for (ledger_time_us, query) in [(2, "second"), (3, "third"), (1, "first")] {
             admission.enqueue(query.parse().unwrap(), Arc::new(QueryContext { ledger_time_us, ..Default::default() }));
         }
-        assert_eq!(admission.admit_next(1, &mut Accounts::default(), &[]).unwrap().as_str(), "first");
+        assert_eq!(
+            admission.admit_next(1, &mut Accounts::default(), &[], &Quotas::default()).unwrap().as_str(),
+            "first"
+        );
     }
 
     #[test]

@@ -68,7 +68,7 @@ mod tests {
     #[test]
     fn a_burst_is_expected_once_more_from_three_minutes_ahead() {
         let seconds = foreseen(|second| if (1000..1010).contains(&second) { 100.0 } else { 0.1 });
-        assert_eq!(seconds, Vec::from_iter(4420..=4658));
+        assert_eq!(seconds, Vec::from_iter(4420..=4657));
     }
 
     #[test]

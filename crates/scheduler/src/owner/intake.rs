@@ -9,6 +9,7 @@ use holdfast_protocol::{Class, ENGINE_VERSION, Heartbeat, Lane, NodeId, QueryId,
 use super::capacity::Sample;
 use super::history::Shape;
 use super::pressure::{Demand, UserBacklog};
+use super::query::Query;
 use super::{Scheduler, Shared};
 use crate::Time;
 use crate::peers::{Company, Offered};
@@ -102,14 +103,15 @@ impl Scheduler {
     /// For this coordinator's heartbeat.
     pub fn demand(&self) -> Bytes {
         let (lanes, readers) = (self.shared.pressure.own().clone(), self.relay.readers());
-        let running = self.accounts.summary(&self.admissions, &self.shared.pressure.peers);
+        let running = self.accounts.summary(&self.admissions, &self.shared.pressure.peers, &self.shared.quotas);
         let stuck = self.queries.values().filter_map(|it| it.offer_to_peers(&self.shared));
         let queued =
             self.admissions[Class::Adhoc as usize].queue().take_while(|_| self.shared.now < self.offers_queue_until);
         let queued = queued.filter_map(|id| self.queries[id].offer_from_queue(&self.shared));
         let offers = stuck.chain(queued).take(MOST_OFFERS).collect();
         let foreseen_us = (self.shared.pressure.bursts.foreseen() * 1e6) as u64;
-        codec::encode(&Demand { lanes, running, readers, offers, census: self.shared.census(), foreseen_us })
+        let (census, quotas) = (self.shared.census(), self.shared.quotas.summary());
+        codec::encode(&Demand { lanes, running, readers, offers, census, quotas, foreseen_us })
     }
 
     pub fn offered(&self) -> Offered {
@@ -124,7 +126,9 @@ impl Scheduler {
             is_comparable.then(|| codec::decode::<Demand>(&peer.demand).ok())?
         };
         let orphaned = leaving_orphans.iter().filter_map(demand).map(Demand::orphaned);
-        let mut peers: Vec<_> = alive.iter().filter_map(demand).chain(orphaned).collect();
+        let living: Vec<_> = alive.iter().filter_map(|peer| Some((peer.id, demand(peer)?))).collect();
+        self.shared.quotas.merge(now, living.iter().map(|(id, demand)| (*id, &demand.quotas)));
+        let mut peers: Vec<_> = living.into_iter().map(|(_, demand)| demand).chain(orphaned).collect();
         for (id, page) in peers.iter_mut().flat_map(|peer| std::mem::take(&mut peer.readers)) {
             self.queries.get_mut(&id).into_iter().for_each(|query| query.handle_reader(&self.shared, page));
         }
@@ -141,9 +145,8 @@ impl Scheduler {
 
     /// Call once a second.
     pub(super) fn review_pressure(&mut self, passed: Duration) {
-        for query in self.queries.values_mut() {
-            self.shared.pressure.note_served(query.lane(), query.take_served_us());
-        }
+        self.shared.quotas.drain(self.shared.now, passed);
+        self.queries.values_mut().for_each(|query| query.report_served(&mut self.shared));
         self.review_backlog();
         let (fleet, (store_bytes_per_s, store_is_limit)) = (&self.shared.fleet, self.shared.fleet.store_use());
         let sample = Sample {
@@ -163,7 +166,8 @@ impl Scheduler {
         self.backlog_reviewed = self.shared.now;
         let mut backlogs: [BTreeMap<&str, UserBacklog>; 3] = Default::default();
         let is_follower = |id: &_| self.admissions.iter().any(|admission| admission.is_follower(id));
-        for query in self.queries.values().filter(|query| !is_follower(query.id())) {
+        let is_capped = |it: &Query| !it.has_started() && self.shared.quotas.is_exhausted(it.context());
+        for query in self.queries.values().filter(|query| !is_follower(query.id()) && !is_capped(query)) {
             let (context, work_us) = (query.context(), query.backlog_us(&self.shared));
             let user = backlogs[query.lane() as usize].entry(&context.user).or_default();
             user.work_us += work_us;
@@ -193,7 +197,8 @@ impl Scheduler {
     pub(super) fn admit_waiting(&mut self) {
         let limits = [MAX_RUNNING_DASHBOARDS, self.shared.settings.max_running_adhoc];
         for (admission, limit) in self.admissions.iter_mut().zip(limits) {
-            while let Some(id) = admission.admit_next(limit, &mut self.accounts, &self.shared.pressure.peers) {
+            let Shared { pressure, quotas, .. } = &self.shared;
+            while let Some(id) = admission.admit_next(limit, &mut self.accounts, &pressure.peers, quotas) {
                 if let Some(query) = self.queries.get_mut(&id) {
                     query.admit(&self.shared);
                     self.run_queue.set(&id, query.listing(&self.shared));

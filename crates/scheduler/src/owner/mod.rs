@@ -19,6 +19,7 @@ mod owned;
 mod placement;
 mod pressure;
 mod query;
+mod quotas;
 mod relay;
 mod reports;
 mod settings;
@@ -48,6 +49,7 @@ use self::owned::Owned;
 use self::pressure::Pressure;
 pub use self::query::Round;
 use self::query::{Query, Standing};
+use self::quotas::Quotas;
 use self::relay::Relay;
 pub use self::settings::Settings;
 use self::store_rate::StoreRate;
@@ -79,6 +81,7 @@ struct Shared {
     history: History,
     monitor: Monitor,
     pressure: Pressure,
+    quotas: Quotas,
     losses: Losses,
     rebuilds: Pacer,
     shares: Shares,
@@ -128,6 +131,7 @@ impl Scheduler {
             history: History::default(),
             monitor: Monitor::default(),
             pressure: Pressure::default(),
+            quotas: Quotas::default(),
             losses: Losses::new(now),
             rebuilds: Pacer::default(),
             shares: Shares::of(settings.recovery_bytes_per_s, 0, 0),
@@ -444,6 +448,7 @@ impl Scheduler {
 
     fn insert(&mut self, query: Query) {
         let (id, context) = (query.id().clone(), query.context());
+        self.shared.quotas.charge(self.shared.now, context, 0);
         self.admissions[context.class as usize].enqueue(id.clone(), context.clone());
         self.stirred.insert(id.clone());
         self.queries.insert(id, query);

@@ -17,6 +17,7 @@ use super::attribution::Census;
 use super::bursts::Bursts;
 use super::capacity::{Capacity, Sample};
 use super::query::Offer;
+use super::quotas::Bucket;
 use crate::{Time, hash};
 
 /// More work than the fleet can do is a burst for so many seconds, and then an overload.
@@ -49,6 +50,8 @@ pub(super) struct Demand {
     /// The queries that it asks its peers to take.
     pub offers: Vec<Offer>,
     pub census: Census,
+    /// For each account with a CPU quota.
+    pub quotas: BTreeMap<String, Bucket>,
     /// The work each second of a burst that it foresees. A new coordinator has not seen the last one.
     pub foreseen_us: u64,
 }

@@ -286,6 +286,7 @@ impl World {
                 result_bytes: Some(in_all(&shape.stages[shape.stages.len() - 1..], |work| work.output_bytes)),
                 concurrency: Vec::from_iter(self.settings.queries_at_once.map(account)),
                 cpu_ms: None,
+                cpu_quotas: Vec::new(),
             },
             class: shape.class,
             durability: self.settings.durability,

@@ -57,7 +57,8 @@ impl Submissions {
         let may_rename = source == IdSource::ThisNode && !self.in_doubt.contains(&query);
         let alias = (may_rename && self.node.ledger.accepts_several_records())
             .then(|| statement_id(wall_us(), self.own_ids.number_for_id()));
-        let request = Request { user: user.clone(), origin: sender.origin.clone(), query, submission, alias };
+        let request =
+            Request { user: user.clone(), origin: self.node.access.origin_of(sender), query, submission, alias };
         let submitted = match may_write(&request.submission.sql) {
             // A task of its own, so that a client that hangs up leaves no announcement behind.
             true => tokio::spawn(self.clone().submit_write(request)).await.unwrap_or_else(|panic| Err(crashed(&panic))),

@@ -93,7 +93,7 @@ impl Query {
     /// The ledger says that the query has ended, so the workers may drop it.
     pub fn close(mut self, shared: &mut Shared) {
         self.abandon_attempts(shared);
-        shared.pressure.note_served(self.lane(), self.workload.take_served_us());
+        self.report_served(shared);
         self.orders.end(&mut shared.fleet);
         let profile = Box::new(self.profile(shared.now));
         shared.act(Action::Ended { query: self.id().clone(), profile });

@@ -52,9 +52,11 @@ impl Query {
         presumed_us.map_or(0, |us| us.saturating_sub(self.workload.work_us() - self.work_left_us()))
     }
 
-    /// The work that it has done since this was last asked.
-    pub fn take_served_us(&mut self) -> u64 {
-        self.workload.take_served_us()
+    /// Counts the work that it has done since the last call, as the fleet's and against its quotas.
+    pub fn report_served(&mut self, shared: &mut Shared) {
+        let served = self.workload.take_served();
+        shared.pressure.note_served(self.lane(), served.work_us());
+        shared.quotas.charge(shared.now, self.context(), served.cpu_us);
     }
 
     pub(super) fn work_left_us(&self) -> u64 {

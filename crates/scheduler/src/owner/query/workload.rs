@@ -32,7 +32,7 @@ pub(super) struct Workload {
     /// The part of the work that it has done, as far as its shape foretold that.
     foreseen_done_us: u64,
     lane: Lane,
-    served_us: u64,
+    served: TaskMetrics,
 }
 
 /// Of all attempts of a stage, lost ones too.
@@ -65,7 +65,7 @@ impl Workload {
             usual_us: None,
             foreseen_done_us: 0,
             lane: short_lane,
-            served_us: 0,
+            served: TaskMetrics::default(),
         }
     }
 
@@ -103,15 +103,15 @@ impl Workload {
         if self.stages.len() <= stage.index() {
             self.stages.resize(stage.index() + 1, Seen::default());
         }
-        self.served_us += now.minus(before).work_us();
+        self.served = self.served.plus(now.minus(before));
         let seen = &mut self.stages[stage.index()];
         seen.sum = seen.sum.plus(now.minus(before));
         seen.most_cpu_us = seen.most_cpu_us.max(now.cpu_us);
         seen.most_store_bytes = seen.most_store_bytes.max(now.store_bytes);
     }
 
-    pub fn take_served_us(&mut self) -> u64 {
-        std::mem::take(&mut self.served_us)
+    pub fn take_served(&mut self) -> TaskMetrics {
+        std::mem::take(&mut self.served)
     }
 
     pub fn waits_for_store(&self, stage: StageId) -> bool {
