@@ -95,6 +95,7 @@ impl World {
         let logs = || (0..self.queries.len()).filter_map(|query| self.ledger.log(QueryIndex(query)));
         let launches = tasks + reruns + self.queries.iter().map(|query| query.launches.len()).sum::<usize>() as f64;
         let core_seconds: f64 = measures.samples.iter().map(|it| f64::from(it.workers * self.settings.slots)).sum();
+        let executions = self.queries.iter().flat_map(|query| query.executions.all());
         let moved = |sample: &crate::Sample| sample.uploaded_bytes + sample.downloaded_bytes;
         let watches = || self.coordinators.iter().map(|it| &it.stopwatch);
         let peak_bytes = measures.samples.windows(11).map(|it| (moved(&it[10]) - moved(&it[0])) / 10).max();
@@ -106,6 +107,7 @@ impl World {
             ("ideal", ideal(|it| it.workers)),
             ("ideal_from_notices", ideal(|it| it.workers - it.draining)),
             ("tasks", tasks),
+            ("workers_used", BTreeSet::from_iter(executions.map(|it| it.worker)).len() as f64),
             ("reruns", reruns),
             ("launched_again", launches - tasks),
             ("workers_killed", self.queries.iter().map(|query| f64::from(query.history.workers_killed)).sum()),

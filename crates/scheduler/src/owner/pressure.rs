@@ -22,6 +22,8 @@ use crate::{Time, hash};
 
 /// More work than the fleet can do is a burst for so many seconds, and then an overload.
 const LONGEST_BURST_S: u32 = 30;
+/// After so many the limit falls, step by step. If newcomers kept a burst's queue full, its last queries would wait far longer.
+const SURE_BURST_S: u32 = 8;
 /// A burst may queue for this many times its lane's limit,
 const BURST_FACTOR: u32 = 6;
 /// but not beyond this, since many clients give up after a minute.
@@ -261,7 +263,9 @@ impl Pressure {
     fn limit(&self, lane: Lane, settings: &Settings) -> Duration {
         let limit = settings.longest_wait[lane as usize];
         let for_burst = limit.saturating_mul(BURST_FACTOR).min(LONGEST_BURST_WAIT).max(limit);
-        if self.lanes[lane as usize].is_overloaded { limit } else { for_burst }
+        let LaneState { excess_s, is_overloaded, .. } = self.lanes[lane as usize];
+        let burst_left_s = if is_overloaded { 0 } else { LONGEST_BURST_S - excess_s.max(SURE_BURST_S) };
+        limit + (for_burst - limit) * burst_left_s / (LONGEST_BURST_S - SURE_BURST_S)
     }
 
     fn expected_wait(&self, lane: Lane, settings: &Settings) -> Duration {
