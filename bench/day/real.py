@@ -30,8 +30,10 @@ from .figures import CLASSES, Day
 # How busy each hour keeps the largest fleet. The fourth has no spot machines.
 HOURS = (0, 0, 0.5, 0.5, 0.5, 0)
 NO_SPOT_HOUR = 3
-# Each class's part of a working hour's CPU time. A burst comes within a twelfth of the hour, and in every hour.
-SHARES = {"dashboard": 0.02, "adhoc": 0.28, "long": 0.7}
+# Each class's part of a working hour's CPU time.
+SHARES = {"adhoc": 0.3, "long": 0.7}
+# For each core of the largest fleet. They come in every hour, within a twelfth of it.
+DASHBOARDS = 5
 # So that a stage has many more tasks than a worker has cores, as the customer's have.
 SMALL_TASKS = {"split_bytes": "1MiB", "partition_bytes": "1MiB", "single_task_bytes": "1MiB"}
 
@@ -100,8 +102,8 @@ def arrivals(options: Options, templates: Templates, costs: dict[str, Cost]) -> 
         times = []
         for number, busy in enumerate(HOURS):
             first, last = (0.5, 0.5 + 1 / 12) if kind == "dashboard" else (0, 1)
-            work = (max(HOURS) if kind == "dashboard" else busy) * options.cores * hour * SHARES[kind]
-            times += [(number + draw.uniform(first, last)) * hour for _ in range(round(work / mean))]
+            count = options.cores * (DASHBOARDS if kind == "dashboard" else busy * hour * SHARES[kind] / mean)
+            times += [(number + draw.uniform(first, last)) * hour for _ in range(round(count))]
         planned += [load.Arrival(at, templates.query(kind, number)) for number, at in enumerate(times)]
     return sorted(planned, key=lambda arrival: arrival.at)
 

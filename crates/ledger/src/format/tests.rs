@@ -375,6 +375,16 @@ fn hints_read_as_they_were_written() {
 }
 
 #[test]
+fn quotas_and_groups_read_as_they_were_written() {
+    let Entry::Accepted(before) = accepted().entries.remove(0) else { panic!("it is an acceptance") };
+    let cpu_quotas = vec![CpuQuota { account: "group etl".into(), cpu_ms: 1, period_ms: 2 }];
+    let context = QueryContext { limits: Limits { cpu_quotas, ..Limits::default() }, ..(*before.context).clone() };
+    let origin = Some(Origin { groups: vec!["etl".into()], ..Origin::default() });
+    let acceptance = Acceptance { context: context.into(), origin, ..Acceptance::clone(&before) };
+    check("accepted-with-quota-and-groups", record(Entry::Accepted(acceptance.into())));
+}
+
+#[test]
 fn an_entry_or_an_error_code_of_a_later_version_is_no_obstacle() {
     let mut bytes = encode(&published()).to_vec();
     prost::encoding::bytes::encode(2, &unknown_field(), &mut bytes);

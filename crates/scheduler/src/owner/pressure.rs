@@ -23,7 +23,7 @@ use crate::{Time, hash};
 /// More work than the fleet can do is a burst for so many seconds, and then an overload.
 const LONGEST_BURST_S: u32 = 30;
 /// After so many the limit falls, step by step. If newcomers kept a burst's queue full, its last queries would wait far longer.
-const SURE_BURST_S: u32 = 8;
+const SURE_BURST_S: u32 = 5;
 /// A burst may queue for this many times its lane's limit,
 const BURST_FACTOR: u32 = 6;
 /// but not beyond this, since many clients give up after a minute.
@@ -247,7 +247,7 @@ impl Pressure {
         let unnamed_us: u64 = unnamed.map(|it| here_us.min(it.others_us / it.other_users.max(1))).sum();
         // Users get equal parts, so none delays this one by more than its own backlog takes, or a short query would.
         let short_us = (self.lane_rate(lane, self.capacity.rate()) * settings.long_after.as_micros() as f64) as u64;
-        let own_us = (users.get(user).copied().unwrap_or(0) + unnamed_us).max(work_us.min(short_us));
+        let own_us = users.get(user).copied().unwrap_or(0) + unnamed_us + work_us.min(short_us);
         let named_us: u64 = users.values().map(|&us| us.min(own_us)).sum();
         let others = self.sum(lane, |it| it.others_us.min(it.other_users.saturating_mul(own_us)));
         let wait = self.time_for(lane, named_us as f64 / 1e6 + others, settings);
