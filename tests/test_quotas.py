@@ -1,4 +1,4 @@
-"""A team can be charged and capped: the history has each statement's groups, and a CPU quota queues a group's queries."""
+"""The history has each statement's groups, and a CPU quota queues a group's queries."""
 
 import pytest
 

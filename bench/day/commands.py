@@ -32,6 +32,7 @@ def add_commands(commands: Commands) -> None:
     add = parser.add_argument_group("real").add_argument
     add("--binary", type=absolute, default=paths.BINARY, help="the build to measure")
     add("--cores", type=int, default=20, help="at most, in machines of 1, 2 and 4")
+    add("--busy", type=float, default=0.5, help="the share of those cores that a working hour uses")
     add("--hour-seconds", type=int, default=120, help="how long an hour lasts")
     add("--start-seconds", type=int, default=6, help="in place of 90; the churn and the autoscaler speed up alike")
     add("--shrink-percent", type=int, default=100, help="of a pool in a minute; the simulator has no such limit")

@@ -44,7 +44,9 @@ def simulate(simulator: Path, script: Path, seed: int, **variables: object) -> D
     printed = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
     figures = {name: float(value) for name, value in map(str.split, printed.splitlines())}
     return Day(
-        *(figures.get(f"{kind}_core_hours", 0) for kind in ("spot", "on_demand", "won")),
+        figures.get("spot_core_hours", 0),
+        figures.get("on_demand_core_hours", 0),
+        figures["won_core_hours"],
         p95={kind: figures.get(f"{kind}.p95", float("nan")) for kind in CLASSES},
         queries=int(figures["queries"]),
         refused=int(sum(count for name, count in figures.items() if name.endswith(".refused"))),

@@ -27,8 +27,8 @@ from ..options import Options
 from .cloud import MEAN_CORES, POOLS, Cloud, Policy
 from .figures import CLASSES, Day
 
-# How busy each hour keeps the largest fleet. The fourth has no spot machines.
-HOURS = (0, 0, 0.5, 0.5, 0.5, 0)
+# Which are working hours. The fourth has no spot machines.
+HOURS = (False, False, True, True, True, False)
 NO_SPOT_HOUR = 3
 # Each class's part of a working hour's CPU time.
 SHARES = {"adhoc": 0.3, "long": 0.7}
@@ -100,9 +100,10 @@ def arrivals(options: Options, templates: Templates, costs: dict[str, Cost]) -> 
     for kind in CLASSES:
         mean = sum(costs[it.__name__].cpu_seconds for it in templates.by_kind[kind]) / len(templates.by_kind[kind])
         times = []
-        for number, busy in enumerate(HOURS):
+        for number, is_working in enumerate(HOURS):
             first, last = (0.5, 0.5 + 1 / 12) if kind == "dashboard" else (0, 1)
-            count = options.cores * (DASHBOARDS if kind == "dashboard" else busy * hour * SHARES[kind] / mean)
+            work = is_working * options.busy * hour
+            count = options.cores * (DASHBOARDS if kind == "dashboard" else work * SHARES[kind] / mean)
             times += [(number + draw.uniform(first, last)) * hour for _ in range(round(count))]
         planned += [load.Arrival(at, templates.query(kind, number)) for number, at in enumerate(times)]
     return sorted(planned, key=lambda arrival: arrival.at)
