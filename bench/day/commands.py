@@ -36,6 +36,7 @@ def add_commands(commands: Commands) -> None:
     add("--hour-seconds", type=int, default=120, help="how long an hour lasts")
     add("--start-seconds", type=int, default=6, help="in place of 90; the churn and the autoscaler speed up alike")
     add("--shrink-percent", type=int, default=100, help="of a pool in a minute; the simulator has no such limit")
+    add("--no-prediction", action="store_true", help="for a build whose profiles the simulator cannot read")
     add_setting_options(add)
     add_data_options(parser, scale=0.3)
 
@@ -74,15 +75,16 @@ def _run_real(options: Options, report: list[str], measurements: dict[str, objec
     folder, templates = tables.tables(options.scale, options.data_seed, "lake"), Templates(options.seed, options.rounds)
     costs = real.measure_costs(options, folder, templates)
     planned = real.arrivals(options, templates, costs)
-    script, checker = real.write_script(options, planned, costs), Checker(folder)
+    script, checker = None if options.no_prediction else real.write_script(options, planned, costs), Checker(folder)
     days, predictions, faults = [], [], []
     for name, least in (("follows the load", 0), ("is fixed", options.cores)):
         day, answers, timeline = real.play(options, folder, planned, least)
-        predicted = simulate(options.simulator, script, options.seed, least=least)
         days.append(day)
-        predictions += [f"The fleet that {name}, beside the simulator", against_prediction(day, predicted)]
+        if script:
+            predicted = simulate(options.simulator, script, options.seed, least=least)
+            predictions += [f"The fleet that {name}, beside the simulator", against_prediction(day, predicted)]
         faults += checker.faults(answers)
-        measurements[name] = {"real": asdict(day), "simulated": asdict(predicted), "timeline": timeline}
+        measurements[name] = {"real": asdict(day), "timeline": timeline}
         print(f"the fleet that {name}: {day}")
     heading = f"Real processes: up to {options.cores} cores, {len(real.HOURS)} hours of {options.hour_seconds} s"
     report += [heading, against_targets(*days), *predictions]

@@ -9,6 +9,8 @@ use super::Settings;
 
 /// The rest is room for recovery and for the next burst. Long queries get no such room, since they give way.
 const BUSY_SHARE: f64 = 0.6;
+/// A burst gets this many times the root of its load besides, as in square-root staffing: the smaller, the less even it is.
+const BURST_MARGIN: f64 = 8.0;
 /// Queued work is to be cleared in this part of the time that a new worker takes to come: a minute by default.
 const CLEAR_WITHIN_STARTS: f64 = 2.0 / 3.0;
 /// What a query has beyond the work of a short one, on the largest fleet, may take this many times as long. Machines
@@ -161,7 +163,9 @@ impl Capacity {
         let mean =
             |of: fn(&(f64, f64)) -> f64| self.load.iter().map(of).sum::<f64>() / seconds_of(MEAN_OF_STARTS, settings);
         let (short, long) = (mean(|it| it.0), mean(|it| it.1));
-        let work = (short + foreseen) / BUSY_SHARE + long.max(queued / seconds_of(CLEAR_WITHIN_STARTS, settings));
+        let work = (short + foreseen) / BUSY_SHARE
+            + BURST_MARGIN * foreseen.sqrt()
+            + long.max(queued / seconds_of(CLEAR_WITHIN_STARTS, settings));
         work / (1.0 - self.shortfall).clamp(LEAST_EFFICIENCY, 1.0)
     }
 
