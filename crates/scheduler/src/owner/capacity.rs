@@ -44,6 +44,8 @@ pub(super) struct Sample {
     pub served: f64,
     /// The long lane's part of that.
     pub served_long: f64,
+    /// Each counts as a core even while it waits for a shuffle. Its worker's link is then at work, and must stay.
+    pub long_attempts: f64,
     pub refused: f64,
     pub backlog: f64,
     /// The work that new workers would be for. See [`Capacity::urgent_us`].
@@ -101,7 +103,8 @@ impl Capacity {
             seconds => (1.0 - served / f64::from(slots), LEAST_STEP.max(2.0 / f64::from(seconds + 3))),
         };
         self.shortfall += (shortfall - self.shortfall) * step;
-        self.load.push_front((served - sample.served_long + sample.refused, sample.served_long.min(slots.into())));
+        let long = sample.served_long.max(sample.long_attempts).min(slots.into());
+        self.load.push_front((served - sample.served_long + sample.refused, long));
         self.load.truncate(seconds_of(MEAN_OF_STARTS, settings) as usize);
         self.kept = self.wanted_cores(settings).max(self.kept * (1.0 - KEPT_STEP));
         if self.kept >= f64::from(slots) {

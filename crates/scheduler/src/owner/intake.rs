@@ -171,6 +171,7 @@ impl Scheduler {
             let (context, work_us) = (query.context(), query.backlog_us(&self.shared));
             let user = backlogs[query.lane() as usize].entry(&context.user).or_default();
             user.work_us += work_us;
+            user.working += if self.run_queue.contains(query.id()) { query.attempts(&self.shared) } else { 0 };
             let likely_us = work_us.max(query.presumed_work_us(&self.shared));
             user.urgent_us += self.shared.pressure.capacity.urgent_us(likely_us, &self.shared.settings);
             if self.run_queue.contains(query.id()) && (work_us > 0 || !query.has_started()) {

@@ -74,6 +74,8 @@ pub(super) struct LaneDemand {
     others_us: u64,
     /// The work that new workers would be for.
     urgent_us: u64,
+    /// The attempts of queries that do not wait for their readers.
+    working: usize,
     /// When the oldest query that competes for workers was accepted, by a hash of its user's name.
     oldest_us: BTreeMap<u64, i64>,
     flow: Flow,
@@ -85,6 +87,7 @@ pub(super) struct LaneDemand {
 pub(super) struct UserBacklog {
     pub work_us: u64,
     pub urgent_us: u64,
+    pub working: usize,
     pub oldest_us: Option<i64>,
 }
 
@@ -162,6 +165,7 @@ impl Pressure {
 
     pub fn set_backlog(&mut self, now: Time, lane: Lane, users: BTreeMap<&str, UserBacklog>, attempts: usize) {
         self.own[lane as usize].urgent_us = users.values().map(|it| it.urgent_us).sum();
+        self.own[lane as usize].working = users.values().map(|it| it.working).sum();
         let oldest = users.iter().filter_map(|(user, it)| Some((hash::text(user), it.oldest_us?)));
         self.own[lane as usize].oldest_us = oldest.clone().take(OLDEST_TOLD).collect();
         let before = std::mem::take(&mut self.lanes[lane as usize].oldest);
@@ -199,6 +203,7 @@ impl Pressure {
             fleet.urgent += self.sum(lane, |it| it.urgent_us);
         }
         fleet.served_long = self.sum(Lane::Long, |it| it.flow.served_us);
+        fleet.long_attempts = self.all(Lane::Long).map(|it| it.working as f64).sum();
         self.bursts.observe(now, self.offered(Lane::Dashboard), settings);
         fleet.foreseen = self.peers.iter().map(|it| it.foreseen_us as f64 / 1e6).fold(self.bursts.foreseen(), f64::max);
         self.capacity.observe(fleet, settings);
