@@ -15,8 +15,8 @@ const SPREAD_OVER_SECONDS: usize = 5;
 const USUAL_STEP: f64 = 0.01;
 /// A burst is at least this many times the usual load,
 const TIMES_USUAL: f64 = 3.0;
-/// and at least this much work each second. So a lone dashboard keeps no worker waiting.
-const LEAST_BURST: f64 = 0.2;
+/// and at least this much work each second. So a lone small tile keeps no worker waiting.
+const LEAST_BURST: f64 = 0.02;
 
 #[derive(Debug, Default)]
 pub(super) struct Bursts {
@@ -67,7 +67,7 @@ mod tests {
 
     #[test]
     fn a_burst_is_expected_once_more_from_three_minutes_ahead() {
-        let seconds = foreseen(|second| if (1000..1010).contains(&second) { 100.0 } else { 0.1 });
+        let seconds = foreseen(|second| if (1000..1010).contains(&second) { 100.0 } else { 0.01 });
         assert_eq!(seconds, Vec::from_iter(4420..=4657));
     }
 
