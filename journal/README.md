@@ -36,6 +36,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [A query has a home zone](zones.md)
 - [Not waiting on a coordinator that has gone silent](silent-coordinators.md)
 - [How many workers to ask for, and what a query costs](wanted-workers.md)
+- [A day on a fleet that follows its load](elastic-day.md)
 - [A drain sends its data to the store, not to peers](drain-target.md)
 - [Saving an output is cheap. Reading it back in slices is not](restoring.md)
 - [One exchange for each stage, and repairs that end before the next loss](exchange.md)
@@ -97,6 +98,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [A dashboard cannot wait for a timeout](laggards.md)
 - [Admission: predicted work over a measured rate](admission.md)
 - [Admission by capacity, and turns in a crowd](admission-by-capacity.md)
+- [CPU quotas without a shared counter](cpu-quotas.md)
 - [A result that waits for its reader](paused-results.md)
 - [Scale, as measured until version 0.2](scale-until-0.2.md)
 - [What real machines showed](real-machines.md)

@@ -35,7 +35,7 @@ With one user, the old code lost nothing either: 177 and 178. So the throughput 
 - A lower `--max-running-adhoc` was not built. A count fits no fleet, and a small query would wait behind large ones.
 
 ## What it gets wrong
-- Others' later queries get their equal parts, so at 10x the p95 of those accepted is 67 s, and not 45.
+- Others' later queries get their equal parts, so at 10x the p95 of those accepted was 67 s, and not 45. [It is now 57 s](elastic-day.md#overload).
 - A flood from thousands of users with one query each still starts them all after 10 s. Only the refusals bound that.
 - Until a first new query of its size has completed, queued ones are judged by their bytes. Admission and the wanted cores are late by that long.
 - A query that waits in the ledger or the coordinator saturates no worker. Those limits are left to `--max-queued` and the ledger's pace.
