@@ -24,6 +24,16 @@ A barrier's only reader now loses the conditions that have crossed.
 
 The first version asked only whether expressions can fail. But a scan can too: another viewer's time of 24:00 failed a query. So the columns must be of types that always convert.
 
+An independent check found three more ways in which hidden rows failed a query, and no wrong row.
+
+| what failed | now |
+|---|---|
+| A column's type said too little: 2⁵³ + 1 among doubles, a decimal of 46 digits, and an unsigned integer imported into Iceberg each failed the scan. | The snapshot says whether every value is read. A folder looks at its footers, and Iceberg refuses if it has a name mapping. |
+| Reused bytes count towards a scan limit. A viewer whose filter rules out every file passed it with others' entries. | A query with a limit on scans, CPU or memory is not rewritten. |
+| Others' rows had 20,000 partners each in a join. A query that takes 0.2 s passed its time limit of 8 s. | The joined table's keys must seem unique. That is an estimate, so one repeated key among many still costs time. |
+
+To aggregate before the join would bound that for sure. But 200 lanes and 600 customers make more groups than are worth sharing.
+
 To aggregate all rows costs 2 to 4 times a filtered scan. A tile that never repeats would always pay that, and in a burst every viewer would.
 So a coordinator lets the second viewer make the entries, and the others keep to their own rows until three quarters are covered (`partials/demand.rs`).
 

@@ -4,9 +4,12 @@ import itertools
 from collections.abc import Callable
 
 import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness import QueryFailed, wait_until
+from harness.tables.iceberg import NAMESPACE, folder_catalog
 
 OWN = "owner = current_user"
 # Only `cat` has rows without parcels, and times that cannot be read. Its total of `large` overflows.
@@ -41,12 +44,12 @@ class Viewers:
 
 @pytest.fixture
 def start(cluster_with_users, security, write_table, tmp_path) -> Callable[..., Viewers]:
-    def start(*rules: str, reuse: str = "shared") -> Viewers:
+    def start(*rules: str, reuse: str = "shared", **more: object) -> Viewers:
         write_table("sales", SALES, row_group_rows=30_000)
         write_table("depots", DEPOTS)
         (access := tmp_path / "access.toml").write_text(f"rule = [{', '.join(rules)}, {{ allow = ['read'] }}]")
         settings = {"access": access, "catalog": f"w=warehouse:{tmp_path}/warehouse", "reuse": reuse}
-        return Viewers(cluster_with_users(coordinator=settings), security)
+        return Viewers(cluster_with_users(coordinator=settings | more), security)
 
     return start
 
@@ -128,6 +131,55 @@ def test_no_expression_fails_on_another_viewers_row(start, reuse):
         viewers.stats("ann", sql)
         for user in ("bob", "ann"):
             viewers.until_partials_serve(user, sql)
+
+
+@pytest.mark.parametrize(
+    ("usual", "odd", "value"),
+    [(pa.float64(), pa.int64(), 2**53 + 1), (pa.decimal128(9), pa.decimal256(50), 10**45)],
+    ids=["integer among doubles", "decimal of 46 digits"],
+)
+def test_no_scan_fails_on_another_viewers_value(start, tables, usual, odd, value):
+    (tables / "mixed").mkdir()
+    for part in range(40):
+        amounts = pa.array([1, 1, value] * 400, odd) if part == 39 else pa.array([1] * 1200, usual)
+        rows = pa.table({"owner": ["ann", "bob", "cat"] * 400, "amount": amounts})
+        pq.write_table(rows, tables / "mixed" / f"{part}.parquet")
+    clients = start(rule(f'filter = "{OWN}", reuse = true', "mixed")).clients
+    for user in ("ann", "bob"):
+        assert clients[user].query("SELECT count(*), max(amount) FROM mixed").rows == [(16_000, 1)]
+        # The files are many and small, so an admin's own filter might be moved too.
+        assert clients["root"].query(f"SELECT min(amount) FROM mixed WHERE owner = '{user}'").rows == [(1,)]
+
+
+def test_no_scan_fails_on_another_viewers_value_in_an_imported_file(start, tables, tmp_path):
+    # The column is an `int` in the table.
+    rows = pa.table({"owner": ["ann", "bob", "cat"] * 20_000, "n": pa.array([1, 1, 2**31] * 20_000, pa.uint32())})
+    pq.write_table(rows, tmp_path / "imported.parquet", write_statistics=["owner"])
+    catalog, folder = folder_catalog(tmp_path / "lake")
+    catalog.create_table(f"{NAMESPACE}.imported", rows.schema).add_files([f"file://{tmp_path}/imported.parquet"])
+    (tables / "imported").symlink_to(folder / "imported")
+    clients = start(rule(f'filter = "{OWN}", reuse = true', "imported")).clients
+    for user in ("ann", "bob"):
+        assert clients[user].query("SELECT owner, max(n) FROM imported GROUP BY 1").rows == [(user, 1)]
+
+
+def test_a_join_does_not_multiply_another_viewers_rows(start, write_table):
+    write_table("tags", "SELECT IF(range < 500, 'cat', ['ann', 'bob'][range - 499]) AS tagged FROM range(502)")
+    viewers = start(FILTERED)
+    viewers.tables = "tags AS (SELECT unnest(['ann', 'bob']) AS tagged)"
+    sql = "SELECT owner, count(*), max(cents) FROM sales JOIN tags ON owner = tagged GROUP BY 1"
+    viewers.until_partials_serve("ann", sql)
+    assert viewers.stats("bob", sql)["reused_bytes"] == 0
+
+
+def test_others_rows_do_not_count_towards_a_limit(start, tmp_path, write_table):
+    write_table("theirs", f"FROM ({SALES}) WHERE owner <> 'ann'", row_group_rows=30_000)
+    (limits := tmp_path / "limits.toml").write_text('[[user]]\nname = "ann"\nquery_max_scan_physical_bytes = "1kB"')
+    viewers = start(rule(f'filter = "{OWN}", reuse = true', "theirs"), limits=limits)
+    viewers.tables = f"theirs AS (FROM ({SALES}) WHERE owner = 'bob')"
+    sql = "SELECT owner, sum(id) FROM theirs GROUP BY 1"
+    viewers.until_partials_serve("bob", sql)
+    assert viewers.clients["ann"].query(sql).rows == []
 
 
 def test_by_default_a_viewer_reuses_only_its_own_work(start):

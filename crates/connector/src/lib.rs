@@ -31,8 +31,8 @@ pub use snapshot::SnapshotIdentity;
 pub use statistics::ExactStatistic;
 pub use table::{
     comment_of, declaration_of, exact_statistic, has_files, identity_of, is_same_snapshot, padded_numbers_of,
-    snapshot_id_of, unfiltered_partition_columns, with_all_statistics, with_metadata_columns, with_statistics_ignored,
-    with_subfields, with_summary_rows,
+    reads_every_value, snapshot_id_of, unfiltered_partition_columns, with_all_statistics, with_metadata_columns,
+    with_statistics_ignored, with_subfields, with_summary_rows,
 };
 pub use view::View;
 pub use write_plan::{CompactionSource, Layout, RowLineage, RowSource, StoredColumn, TableRead, WritePlan};

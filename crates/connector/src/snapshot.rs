@@ -55,6 +55,12 @@ pub trait Snapshot: Any + Debug + Send + Sync {
         None
     }
 
+    /// Whether no stored value of this column or subfield can fail a scan, as a time of 24:00 or a huge integer among
+    /// doubles does.
+    fn reads_every_value(&self, _column: &TableColumn) -> bool {
+        false
+    }
+
     /// The positions of the columns from which its partitions are made.
     fn partition_columns(&self) -> Vec<usize>;
 

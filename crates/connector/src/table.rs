@@ -183,6 +183,12 @@ pub async fn with_all_statistics(pinned: &dyn TableProvider) -> Result<Option<Ar
     Ok(Some(Arc::new(Table { statistics: Some(Arc::new(statistics)), ..table.extended(table.added.clone()) })))
 }
 
+/// Whether it is a table of files in which no stored value of these columns can fail a scan.
+pub fn reads_every_value(pinned: &dyn TableProvider, columns: &[usize]) -> bool {
+    let is_read = |table: &Table| columns.iter().all(|column| table.snapshot.reads_every_value(table.column(*column)));
+    pinned.downcast_ref().is_some_and(is_read)
+}
+
 /// Whether both are one snapshot of a table of files, whatever columns have been added to either.
 pub fn is_same_snapshot(one: &dyn TableProvider, other: &dyn TableProvider) -> bool {
     let both = one.downcast_ref::<Table>().zip(other.downcast_ref::<Table>());

@@ -37,6 +37,11 @@ pub fn as_written(file: &FileMetaData, is_int96: bool, values: &ArrayRef) -> Res
     }
 }
 
+/// Whether its dates are converted, which refuses some.
+pub fn has_legacy_dates(file: &FileMetaData) -> bool {
+    LegacyCalendar::of(file, false).is_some_and(|calendar| calendar.dates)
+}
+
 fn in_zone(tick: i64, unit: TimeUnit, zone: Tz) -> Option<i64> {
     let per_second = ticks_per_day(unit) / SECONDS_PER_DAY;
     let moment = DateTime::from_timestamp(tick.div_euclid(per_second), 0)?;

@@ -15,6 +15,7 @@ use arrow::util::display::array_value_to_string;
 use serde::{Deserialize, Serialize};
 
 use crate::calendar::ticks_per_day;
+use crate::schema::widen;
 
 /// What becomes of a stored value that is more precise than its column's type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +67,16 @@ pub fn cast_exactly(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, Arr
         return Err(ArrowError::CastError(format!("{value} would become {nearest}, as the table's type is {target}")));
     }
     Ok(converted)
+}
+
+/// Whether [`cast_exactly`] is sure to take every value of one canonical type to another.
+pub fn always_converts(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
+    match (from, to) {
+        (Null, _) | (Boolean, Boolean) | (Date32, Date32) => true,
+        (Decimal256(..), _) | (Int64 | UInt64 | Decimal128(..), Float64) => false,
+        _ => (from.is_numeric() || from.is_string() || from.is_binary()) && widen(from, to).as_ref() == Some(to),
+    }
 }
 
 /// A value that is too large is an error, never a NULL.
@@ -147,6 +158,7 @@ mod tests {
                 cast_exactly(&cast(&values, &from).unwrap(), &to)
             };
             assert!(convert(kept).is_ok() && convert(changed).is_err(), "{from} to {to}");
+            assert!(!always_converts(&from, &to), "{from} to {to}");
         }
     }
 }

@@ -45,6 +45,11 @@ pub trait FileDescription: Any + Debug + Send + Sync {
         false
     }
 
+    /// Whether every value that it may have in this column is sure to be read without an error.
+    fn reads_every_value(&self, _column: &TableColumn) -> bool {
+        false
+    }
+
     /// For the planner's estimates. `None` if the file does not store the column, or says nothing of it.
     fn sample(&self, _column: &TableColumn) -> Option<ColumnSample> {
         None

@@ -6,7 +6,7 @@ use std::time::Duration;
 use holdfast_catalog::SnapshotIdentity;
 use holdfast_partials::Demand;
 use holdfast_planner::{Fleet, Planned, plan_pinned};
-use holdfast_protocol::{QueryContext, QueryError, ReuseKey};
+use holdfast_protocol::{Limits, QueryContext, QueryError, ReuseKey};
 use holdfast_sql::{Pinned, PlanKey, Tables};
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
@@ -56,17 +56,20 @@ impl Plans {
         tables: &dyn Tables,
         fleet: Fleet,
     ) -> Result<(Planned, Option<NewPlan>), QueryError> {
+        // Others' rows must not make a query pass its limits. They count even where they are reused.
+        let Limits { scan_bytes, cpu_ms, memory_bytes, worker_memory_bytes, .. } = context.limits;
+        let is_limited = [scan_bytes, cpu_ms, memory_bytes, worker_memory_bytes].iter().any(Option::is_some);
+        let is_shared = node.settings.reuse == Reuse::Shared && pinned.may_share();
+        let demand = Some(&self.demand).filter(|_| !is_limited && (is_shared || !pinned.access().has_barrier));
         let finish = |PlanKey { parts, snapshots }| {
             let parts = parts.part("disabled-optimizations", context.disabled_optimizations);
-            (parts.part("scope", &context.reuse_scope).part("fleet", fleet).build(), snapshots)
+            (parts.part("scope", (&context.reuse_scope, demand.is_some())).part("fleet", fleet).build(), snapshots)
         };
         let key = pinned.plan_key(sql).map(finish);
         if let Some((kept, _)) = key.as_ref().and_then(|(key, _)| self.kept.get(key)) {
             node.metrics.plan_reused();
             return Ok((kept.planned.clone(), None));
         }
-        let is_shared = node.settings.reuse == Reuse::Shared && pinned.may_share();
-        let demand = Some(&self.demand).filter(|_| is_shared || !pinned.access().has_barrier);
         let planned =
             plan_pinned(pinned, tables, context, &node.settings.planner, fleet, &*node.partials, demand).await?;
         // An `EXPLAIN ANALYZE` has no result key. It is planned anew, for the partial aggregates that there are now.

@@ -1,6 +1,6 @@
 //! One listing of a folder, with the schema and the bounds that its files' descriptions and paths add up to.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::UInt64Array;
 use arrow::datatypes::{DataType, Field, Fields};
@@ -43,6 +43,8 @@ pub struct FolderSnapshot {
     /// For each column, over the same extents.
     bounds: Vec<Bounds>,
     statistics: Statistics,
+    /// For each column, [`Snapshot::reads_every_value`], which takes a look at every file.
+    readable: Vec<OnceLock<bool>>,
 }
 
 impl FolderSnapshot {
@@ -75,7 +77,8 @@ impl FolderSnapshot {
         let bounds: Vec<Bounds> = columns.iter().map(bound).collect();
         let rows: UInt64Array = files.iter().flat_map(|file| &file.extents).map(|extent| extent.rows).collect();
         let total = rows.values().iter().sum();
-        let snapshot = Self { files, columns, rows, bounds, statistics: statistics::of_table(0, Vec::new()) };
+        let (statistics, readable) = (statistics::of_table(0, Vec::new()), vec![OnceLock::new(); columns.len()]);
+        let snapshot = Self { files, columns, rows, bounds, statistics, readable };
         Self { statistics: statistics::of_table(total, snapshot.estimates_for(total)), ..snapshot }
     }
 
@@ -139,6 +142,14 @@ impl Snapshot for FolderSnapshot {
 
     fn columns(&self) -> &[TableColumn] {
         &self.columns
+    }
+
+    fn reads_every_value(&self, column: &TableColumn) -> bool {
+        let in_all_files = || self.descriptions().all(|description| description.reads_every_value(column));
+        match self.columns.iter().position(|own| own == column) {
+            Some(position) => *self.readable[position].get_or_init(in_all_files),
+            None => in_all_files(),
+        }
     }
 
     fn oldest_file(&self) -> Option<u64> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
 use async_trait::async_trait;
 use datafusion::common::{ScalarValue, Statistics};
 use datafusion::logical_expr::Expr;
@@ -14,6 +15,7 @@ use holdfast_connector::{Declaration, ExactStatistic, MetadataTable};
 use holdfast_iceberg::{DeleteFiles, Locator, Manifest, Manifests, Metadata, Scan};
 use holdfast_store::Address;
 use holdfast_tables::clustering::Clustering;
+use holdfast_tables::convert::always_converts;
 use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::overwrites::{ClockReading, StoreClock};
@@ -191,6 +193,13 @@ impl IcebergSnapshot {
 impl Snapshot for IcebergSnapshot {
     fn columns(&self) -> &[TableColumn] {
         &self.table.columns
+    }
+
+    fn reads_every_value(&self, column: &TableColumn) -> bool {
+        // A name mapping is the sign of imported files, whose types nobody may have checked.
+        let has_mapping = column.parents.first().unwrap_or(&column.identity).names.is_some();
+        let data_type = column.field.data_type();
+        !has_mapping && (matches!(data_type, DataType::Timestamp(..)) || always_converts(data_type, data_type))
     }
 
     fn partition_columns(&self) -> Vec<usize> {

@@ -8,15 +8,14 @@
 
 use std::time::Instant;
 
-use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::arrow::datatypes::SchemaRef;
 use holdfast_partials::{Demand, Survey};
 use holdfast_plan::graph::{Graph, Kind};
 use holdfast_plan::reuse::work_of_extents;
-use holdfast_plan::scan::ScanSpec;
 use holdfast_plan::split::Split;
 use holdfast_protocol::{QueryContext, QueryError};
 use holdfast_sql::{Analyzed, Mode};
-use holdfast_tables::file::{Format, Version};
+use holdfast_tables::file::Format;
 
 use crate::stages::{Covered, coverage};
 use crate::{PlannerSettings, graph_of};
@@ -90,8 +89,9 @@ async fn for_all_viewers(
         return None;
     }
 
-    let splits =
-        scan.files.listed().filter(|splits| splits.len() <= most_files && reads_any_value(&scan.spec, splits))?;
+    // A summary row stands for rows that are alike only to the filters that its scan has.
+    let is_stored = |split: &Split| split.file.format == Format::Parquet;
+    let splits = scan.files.listed().filter(|splits| splits.len() <= most_files && splits.iter().all(is_stored))?;
     let found = coverage(reusable, splits, kept).await?;
     let work = Vec::from_iter(splits.iter().flat_map(work_of_extents));
     let all: u64 = work.iter().sum();
@@ -99,29 +99,11 @@ async fn for_all_viewers(
     if all - covered <= all / COST_OF_ALL_ROWS {
         demand.note_hit(reusable.key);
     } else {
-        // Work for others must not make a query pass its limits.
-        let limits = &context.limits;
-        let is_limited = [limits.scan_bytes, limits.cpu_ms].iter().any(Option::is_some);
         let is_urgent = late.adds_no_key && analyzed.access.has_barrier;
-        if is_limited || !demand.should_make(reusable.key, &late.filter, is_urgent, Instant::now()) {
+        if !demand.should_make(reusable.key, &late.filter, is_urgent, Instant::now()) {
             return None;
         }
     }
     let covered = Covered::from([(reusable.scan, found)]);
     Some((graph, schema, covered))
-}
-
-/// Whether no stored value can fail the scan, which now meets the rows of others. A time of 24:00 can, and so can a field of
-/// text that is no number, or a value that does not fit the type which a metastore declares.
-fn reads_any_value(spec: &ScanSpec, splits: &[Split]) -> bool {
-    // Other tables may have timestamps of several precisions, which do not all convert.
-    let is_iceberg = splits.iter().all(|split| matches!(split.file.pinned.version, Version::Commit(..)));
-    let always_converts = |data_type: &DataType| match data_type {
-        DataType::Timestamp(..) => is_iceberg,
-        DataType::Boolean | DataType::Date32 => true,
-        other => other.is_numeric() || other.is_string() || other.is_binary(),
-    };
-    splits.iter().all(|split| split.file.format == Format::Parquet)
-        && spec.schema_check.as_ref().is_none_or(|check| check.declared.is_empty())
-        && spec.columns.iter().all(|column| always_converts(column.field.data_type()))
 }

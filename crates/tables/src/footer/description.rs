@@ -7,10 +7,12 @@ use parquet::basic::Type;
 use parquet::file::metadata::ColumnChunkMetaData;
 
 use super::{Footer, is_dictionary_encoded};
+use crate::calendar::has_legacy_dates;
+use crate::convert::always_converts;
 use crate::description::{ColumnSample, FileDescription};
 use crate::file::{DataFile, Extent, Format, PinnedFile};
 use crate::prune::Bounds;
-use crate::schema::TableColumn;
+use crate::schema::{TableColumn, canonical};
 
 /// Parquet allows a bound that is no value of its column. These writers store real values, unless those are bytes.
 const EXACT_WRITERS: [&str; 5] = ["parquet-mr", "parquet-cpp-arrow", "parquet-rs", "DuckDB", "holdfast"];
@@ -55,6 +57,15 @@ impl FileDescription for Footer {
 
     fn has_exact_bounds(&self) -> bool {
         EXACT_WRITERS.iter().any(|writer| self.writer().starts_with(writer))
+    }
+
+    fn reads_every_value(&self, column: &TableColumn) -> bool {
+        let is_read = |field: usize| {
+            let stored = canonical(self.field(field).decoded.data_type());
+            let is_legacy = stored.is_temporal() && has_legacy_dates(self.reader.metadata().file_metadata());
+            always_converts(&stored, column.field.data_type()) && !is_legacy
+        };
+        self.find(column).is_ok_and(|field| field.is_none_or(is_read))
     }
 
     fn sample(&self, column: &TableColumn) -> Option<ColumnSample> {

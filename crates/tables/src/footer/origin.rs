@@ -33,7 +33,7 @@ impl Footer {
     }
 
     /// The number of the field that stores a column, if the file has one. Fails if it would have to guess.
-    fn find(&self, column: &TableColumn) -> Result<Option<usize>> {
+    pub(super) fn find(&self, column: &TableColumn) -> Result<Option<usize>> {
         let mut found = None;
         for identity in column.parents.iter().chain([&column.identity]) {
             let (fields, first) = match found.map(|parent| self.field(parent)) {

@@ -8,9 +8,9 @@
 //!                                              Scan
 //! ```
 //!
-//! The reader's expressions then meet hidden rows. So this is done only if none of them can fail, and the partial
-//! totals are of types that cannot overflow. It would be wrong for `sum(cents / parcels)`, which would tell a viewer
-//! that another customer has a shipment without parcels.
+//! The reader's expressions then meet hidden rows. So this is done only if none of them can fail, no stored value
+//! can fail the scan, and the partial totals are of types that cannot overflow. It would be wrong for
+//! `sum(cents / parcels)`, which would tell a viewer that another customer has a shipment without parcels.
 //!
 //! In a query without a barrier, its own `customer = 7` is moved in the same way.
 
@@ -23,6 +23,7 @@ use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, Join, JoinType, LogicalPlan, Operator, Projection, TableScan,
 };
+use holdfast_connector::reads_every_value;
 use holdfast_functions::failure::is_infallible;
 use itertools::Itertools;
 
@@ -34,6 +35,9 @@ use crate::plan::{ColumnIds, build};
 
 /// Each viewer fetches and merges the groups of all. With more than this, a partial result of its own is cheaper.
 const MOST_GROUPS: f64 = 32_000.;
+
+/// A lookup by a unique key has one, but the count of keys is a guess.
+const MOST_PARTNERS: f64 = 1.5;
 
 /// A query whose row filter comes after an aggregate.
 pub struct LateFilter {
@@ -189,7 +193,8 @@ fn unfiltered(
             let Join { left, on, filter, join_type, join_constraint, null_equality, .. } = join.clone();
             let join =
                 Join::try_new(left, right.plan.into(), on, filter, join_type, join_constraint, null_equality, false);
-            Some(Unfiltered { plan: LogicalPlan::Join(join.ok()?), ..right })
+            let join = join.ok().filter(|join| !multiplies_rows(join))?;
+            Some(Unfiltered { plan: LogicalPlan::Join(join), ..right })
         }
         (LogicalPlan::TableScan(mention), None) if let Some(table) = SharedTable::of_scan(mention) => {
             let barrier = *barriers?.iter().find(|it| it.id == table.id && !it.is_sealed)?;
@@ -210,6 +215,13 @@ fn unfiltered(
         }
         _ => None,
     }
+}
+
+/// Whether rows of its right side seem to have several partners. Those of other viewers might then have thousands.
+fn multiplies_rows(join: &Join) -> bool {
+    let left = Estimate::of(&join.left);
+    let keys = join.on.iter().map(|(key, _)| left.values(key, join.left.schema()).distinct);
+    left.rows > MOST_PARTNERS * keys.product::<f64>()
 }
 
 /// Of the columns that the scan requires to equal a constant, the one with most values.
@@ -236,9 +248,14 @@ fn unfiltered_scan(scan: &TableScan, picking_columns: &[Column]) -> Option<Unfil
     let filter = conjunction(moved).filter(|it| is_infallible(it) && !it.contains_scalar_subquery())?;
     let columns = filter.column_refs().into_iter().sorted().cloned().collect_vec();
     let stored = scan.source.schema();
-    let more: Vec<_> = columns.iter().map(|column| stored.index_of(&column.name)).try_collect().ok()?;
+    let position = |column: &Column| stored.index_of(&column.name);
+    let more: Vec<_> = columns.iter().map(position).try_collect().ok()?;
     let read = scan.projection.clone().unwrap_or_else(|| (0..stored.fields().len()).collect());
     let read = read.into_iter().chain(more).sorted().dedup().collect_vec();
+    let tested: Vec<_> = filters.iter().flat_map(Expr::column_refs).map(position).try_collect().ok()?;
+    if !reads_every_value(source_as_provider(&scan.source).ok()?.as_ref(), &[&read[..], &tested].concat()) {
+        return None;
+    }
     let schema = DFSchema::try_from_qualified_schema(scan.table_name.clone(), &stored.project(&read).ok()?).ok()?;
     let scan = TableScan { projection: Some(read), projected_schema: schema.into(), filters, ..scan.clone() };
     let columns = columns.into_iter().map(|column| (column.clone(), column)).collect();
