@@ -28,7 +28,7 @@ use arrow::error::ArrowError;
 pub use coded::{Coded, Selection, coded};
 pub use gather::{bits_where, copy, gather, gather_plain, nulls_of, to_bits};
 pub use narrow::{narrow_type, narrowed};
-pub use own_texts::own_texts;
+pub use own_texts::{long_text_bytes, own_texts};
 pub use per_dictionary::PerDictionary;
 pub use scatter::scatter;
 

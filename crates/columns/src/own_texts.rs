@@ -5,46 +5,74 @@
 use std::ops::Range;
 
 use arrow::array::{Array, ByteView, MAX_INLINE_VIEW_LEN, StringViewArray};
-use holdfast_interrupt::processor::{PREFETCH_ROWS, prefetch};
+use arrow::buffer::ScalarBuffer;
+use holdfast_interrupt::processor::{PREFETCH_ROWS, Vectors, prefetch};
 
 /// The length that precedes each text of a page. A gap of up to this size is copied too.
 const GAP_BYTES: usize = 4;
 const CACHE_LINE_BYTES: usize = 64;
 
+/// The total length of the texts that do not fit their views, with a text that rows share counted for each.
+pub fn long_text_bytes(views: &ScalarBuffer<u128>) -> usize {
+    let (views, _) = views.inner().typed_data::<u32>().as_chunks::<4>();
+    Vectors::widest().run(
+        #[inline(always)]
+        || {
+            let mut total = 0;
+            for &[length, ..] in views {
+                total += if length > MAX_INLINE_VIEW_LEN { length as usize } else { 0 };
+            }
+            total
+        },
+    )
+}
+
 #[allow(unsafe_code, reason = "Arrow would check each text again")]
 pub fn own_texts(texts: &StringViewArray) -> StringViewArray {
-    let room = |view: &u128| if *view as u32 > MAX_INLINE_VIEW_LEN { *view as u32 as usize + GAP_BYTES } else { 0 };
-    let most_bytes: usize = texts.views().iter().map(room).sum();
+    let (rows, text_bytes) = (long_rows(texts.views()), long_text_bytes(texts.views()));
+    let most_bytes = text_bytes + rows.len() * GAP_BYTES;
     if most_bytes == 0 || most_bytes > i32::MAX as usize {
         return texts.gc();
     }
     let (buffers, mut views, mut bytes) =
         (texts.data_buffers(), texts.views().to_vec(), Vec::with_capacity(most_bytes));
+    // To copy a short text costs less than a branch that cannot tell whether it has a neighbour.
+    let joins_neighbours = text_bytes > rows.len() * CACHE_LINE_BYTES / 2;
     // The part of one buffer that is to be copied next.
     let (mut buffer, mut run) = (0, 0..0);
-    for (row, view) in views.iter_mut().enumerate().filter(|(_, view)| **view as u32 > MAX_INLINE_VIEW_LEN) {
+    for (number, row) in rows.iter().enumerate() {
         // The texts that a join or a sort has gathered lie anywhere.
-        if let Some(ahead) = texts.views().get(row + PREFETCH_ROWS).map(|view| ByteView::from(*view))
-            && let Some(buffer) = buffers.get(ahead.buffer_index as usize)
-        {
-            prefetch(buffer, ahead.offset as usize);
-            prefetch(buffer, ahead.offset as usize + (ahead.length as usize).min(CACHE_LINE_BYTES));
+        if let Some(ahead) = rows.get(number + PREFETCH_ROWS).map(|row| ByteView::from(views[*row])) {
+            let (buffer, start) = (&buffers[ahead.buffer_index as usize], ahead.offset as usize);
+            prefetch(buffer, start);
+            prefetch(buffer, start + CACHE_LINE_BYTES - 1);
         }
-        let long = ByteView::from(*view);
+        let long = ByteView::from(views[*row]);
         let start = long.offset as usize;
-        let is_near = long.buffer_index as usize == buffer && start.wrapping_sub(run.end) <= GAP_BYTES;
+        let is_near = || long.buffer_index as usize == buffer && start.wrapping_sub(run.end) <= GAP_BYTES;
         // Functions have a quick path for buffers that are all ASCII, which a length in a gap must not spoil.
-        if !is_near || !long.length.to_le_bytes().is_ascii() {
+        if !joins_neighbours || !is_near() || !long.length.to_le_bytes().is_ascii() {
             append(&mut bytes, &buffers[buffer], run);
             (buffer, run) = (long.buffer_index as usize, start..start);
         }
         run.end = start + long.length as usize;
-        *view = long.with_buffer_index(0).with_offset((bytes.len() + start - run.start) as u32).into();
+        views[*row] = long.with_buffer_index(0).with_offset((bytes.len() + start - run.start) as u32).into();
     }
     append(&mut bytes, &buffers[buffer], run);
     // SAFETY: The views are those of a valid array. Each that is not inlined now points to its text's place in the copy of
     // its run, and every run has been copied.
     unsafe { StringViewArray::new_unchecked(views.into(), [bytes.into()].into(), texts.nulls().cloned()) }
+}
+
+/// The rows whose texts do not fit their views. No branch depends on a row.
+fn long_rows(views: &[u128]) -> Vec<usize> {
+    let (mut rows, mut count) = (vec![0; views.len()], 0);
+    for (row, view) in views.iter().enumerate() {
+        rows[count] = row;
+        count += usize::from(*view as u32 > MAX_INLINE_VIEW_LEN);
+    }
+    rows.truncate(count);
+    rows
 }
 
 /// A short run is copied with whatever follows it, since a copy of a fixed size has no branch.
@@ -78,6 +106,18 @@ mod tests {
             end += 4 + length;
         }
         assert!(own_texts(&texts.finish()).data_buffers()[0].is_ascii());
+    }
+
+    #[test]
+    fn long_neighbours_are_copied_together_and_short_ones_apart() {
+        for (length, gaps) in [(20, 0), (70, 99)] {
+            let mut texts = StringViewBuilder::new();
+            texts.append_block(Vec::from_iter((0..10_000).map(|byte| (byte % 127) as u8)).into());
+            (0..100).for_each(|row| texts.try_append_view(0, row * (length + 4), length).unwrap());
+            let texts = texts.finish();
+            let owned = own_texts(&texts);
+            assert_eq!((&owned, owned.data_buffers()[0].len()), (&texts, 100 * length as usize + 4 * gaps));
+        }
     }
 
     #[test]

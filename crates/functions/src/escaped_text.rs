@@ -24,6 +24,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, RecordBatch, StringViewArray, make_array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use data_encoding::HEXLOWER;
@@ -99,9 +100,13 @@ pub fn may_be_escaped(values: &dyn Array) -> bool {
     match values.data_type() {
         DataType::Utf8View => {
             let texts = values.as_string_view();
-            let has_the_length = |length: u32| (length as usize).is_multiple_of(BLOCK_BYTES);
-            !texts.data_buffers().is_empty()
-                && texts.lengths().positions(has_the_length).any(|row| texts.value(row).ends_with(END))
+            // All candidates are found first, so that the cache misses of their ends overlap.
+            let has_the_length = |row: usize| {
+                let length = texts.views()[row] as u32 as usize;
+                (length > 0) & length.is_multiple_of(BLOCK_BYTES)
+            };
+            let candidates = || BooleanBuffer::collect_bool(texts.len(), has_the_length);
+            !texts.data_buffers().is_empty() && candidates().set_indices().any(|row| texts.value(row).ends_with(END))
         }
         DataType::Utf8 => values.as_string::<i32>().iter().flatten().any(|text| text.ends_with(END)),
         flat if flat.is_primitive() => false,

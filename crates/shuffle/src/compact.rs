@@ -11,7 +11,7 @@ use arrow::compute::take;
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use arrow_select::dictionary::garbage_collect_any_dictionary;
-use holdfast_columns::{copy, own_texts};
+use holdfast_columns::{copy, long_text_bytes, own_texts};
 
 pub fn compact(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     match array.data_type() {
@@ -49,8 +49,8 @@ pub fn without_slack(batch: &RecordBatch) -> Result<(RecordBatch, usize), ArrowE
 pub(crate) fn own_bytes(column: &ArrayRef) -> Option<usize> {
     let views = column.len() * size_of::<u128>();
     match column.data_type() {
-        DataType::Utf8View => Some(views + column.as_string_view().total_buffer_bytes_used()),
-        DataType::BinaryView => Some(views + column.as_binary_view().total_buffer_bytes_used()),
+        DataType::Utf8View => Some(views + long_text_bytes(column.as_string_view().views())),
+        DataType::BinaryView => Some(views + long_text_bytes(column.as_binary_view().views())),
         DataType::Struct(_) => column.as_struct().columns().iter().map(own_bytes).sum(),
         _ if let Some((offsets, elements)) = list_parts(column) => Some(size_of_val(offsets) + own_bytes(&elements)?),
         DataType::Dictionary(..) => None,

@@ -13,6 +13,7 @@ use arrow::buffer::OffsetBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Fields};
 use arrow::error::ArrowError;
+use holdfast_functions::json::reader::Guess;
 use holdfast_tables::schema::children;
 use holdfast_tables::text::{HiveLines, OpenXOptions, Serde, Syntax, TextFormat};
 
@@ -53,6 +54,7 @@ pub enum Values {
 pub struct Record {
     /// What JSON calls each field, be it read or not.
     pub keys: Vec<String>,
+    pub guesses: Vec<Option<Guess>>,
     /// The first position of each key.
     pub positions: HashMap<String, usize>,
     /// For each position, whether a member has its key.
@@ -108,7 +110,7 @@ impl Record {
         };
         let (members, mut is_read) = (Vec::from_iter(columns.into_iter().map(member)), vec![false; keys.len()]);
         members.iter().for_each(|member| is_read[member.key_position] = true);
-        Self { members, is_read, keys, positions, is_whole }
+        Self { guesses: keys.iter().map(|key| Guess::new(key)).collect(), members, is_read, keys, positions, is_whole }
     }
 
     pub fn push_nulls(&mut self) {

@@ -12,6 +12,7 @@ mod extremes;
 mod function;
 mod gathered;
 mod hash;
+mod key_table;
 mod lists;
 mod min_max;
 mod moments;

@@ -1,7 +1,6 @@
 //! Aggregates that keep something for each distinct key: maps, histograms and the commonest values.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 use std::fmt::Debug;
 use std::sync::Arc;
 
@@ -13,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::function::{Aggregate, Repeatable, Setup};
+use super::key_table::{Hash, KeyTable};
 use super::small_bytes::SmallBytes;
 use super::state::State;
 use super::values::{Encoded, decode_one, decode_or_null, entry_types, lists, maps, type_of};
@@ -79,12 +79,13 @@ impl Tally for Vec<ByteBuf> {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Table<T> {
     /// By the form under which keys are equal; with the key as it first came, or nothing if that is the same.
-    entries: HashMap<SmallBytes, (SmallBytes, T), foldhash::fast::RandomState>,
+    entries: KeyTable<(SmallBytes, T)>,
     bytes: usize,
 }
 
 struct Entries {
     keys: Encoded,
+    hashes: Vec<Hash>,
     /// `None` if the keys can be decoded themselves.
     shown_keys: Option<Encoded>,
     values: Option<Encoded>,
@@ -94,25 +95,21 @@ impl Entries {
     fn new(keys: &ArrayRef, values: Option<&ArrayRef>) -> Result<Self> {
         let encode = |column| Encoded::values(std::slice::from_ref(column));
         let (shown_keys, values) = (encode(keys)?, values.map(encode).transpose()?);
-        Ok(match keys.data_type().is_nested() || ops::has_key(&type_of(keys.data_type())?) {
-            true => Self { keys: Encoded::key(keys)?, shown_keys: Some(shown_keys), values },
-            false => Self { keys: shown_keys, shown_keys: None, values },
-        })
+        let (rows, differ) = (keys.len(), keys.data_type().is_nested() || ops::has_key(&type_of(keys.data_type())?));
+        let (keys, shown_keys) = if differ { (Encoded::key(keys)?, Some(shown_keys)) } else { (shown_keys, None) };
+        Ok(Self { hashes: (0..rows).map(|row| Hash::of(keys.at(row))).collect(), keys, shown_keys, values })
     }
 }
 
 impl<T: Tally> Table<T> {
-    /// A hash table keeps an eighth of its slots free, and a byte for each.
-    const ENTRY_BYTES: usize = (size_of::<(SmallBytes, SmallBytes, T)>() + 1) * 8 / 7;
-
-    fn change(&mut self, key: &[u8], shown_key: &[u8], change: impl FnOnce(&mut T) -> usize) {
-        self.bytes += match self.entries.get_mut(key) {
+    fn change(&mut self, hash: Hash, key: &[u8], shown_key: &[u8], change: impl FnOnce(&mut T) -> usize) {
+        self.bytes += match self.entries.get_mut(hash, key) {
             Some((_, tally)) => change(tally),
             None => {
                 let mut tally = T::default();
                 let (key, shown_key) = (SmallBytes::new(key), SmallBytes::new(shown_key));
                 let bytes = change(&mut tally) + key.heap_bytes() + shown_key.heap_bytes();
-                self.entries.insert(key, (shown_key, tally));
+                self.entries.insert(hash, key, (shown_key, tally));
                 bytes
             }
         };
@@ -148,20 +145,24 @@ impl<T: Tally> State for Table<T> {
         if let Some(key) = entries.keys.unless_null(row) {
             let [shown_key, value] =
                 [&entries.shown_keys, &entries.values].map(|part| part.as_ref().map_or(&[][..], |part| part.at(row)));
-            self.change(key, shown_key, |tally| tally.add(value));
+            self.change(entries.hashes[row], key, shown_key, |tally| tally.add(value));
         }
         Ok(())
     }
 
+    fn prefetch(&self, entries: &Entries, row: usize) {
+        self.entries.prefetch(entries.hashes[row]);
+    }
+
     fn merge(&mut self, later: &Self) -> Result<()> {
-        for (key, (shown_key, more)) in &later.entries {
-            self.change(key, shown_key, |tally| tally.merge(more));
+        for (key, (shown_key, more)) in later.entries.iter() {
+            self.change(Hash::of(key), key, shown_key, |tally| tally.merge(more));
         }
         Ok(())
     }
 
     fn heap_bytes(&self) -> usize {
-        self.bytes + self.entries.capacity() * Self::ENTRY_BYTES
+        self.bytes + self.entries.heap_bytes()
     }
 }
 
@@ -245,9 +246,9 @@ impl Frequent {
         if self.counts.entries.len() <= self.capacity.max(self.buckets).saturating_mul(2) {
             return;
         }
-        let mut counts = self.counts.entries.values().map(|(_, count)| Reverse(*count)).collect_vec();
+        let mut counts = self.counts.entries.iter().map(|(_, (_, count))| Reverse(*count)).collect_vec();
         let Reverse(least) = *counts.select_nth_unstable(self.capacity.max(self.buckets)).1;
-        self.counts.entries.retain(|_, (_, count)| {
+        self.counts.entries.retain(|(_, count)| {
             *count -= least;
             *count > 0
         });

@@ -24,24 +24,28 @@ const ROWS_PER_DAY: usize = 2;
 /// Gives what `f` makes of each local time in milliseconds. It must not panic on any, since it also sees those of NULL rows.
 #[inline(always)]
 pub fn map_local(array: &ArrayRef, ty: &Type, f: impl Fn(i64) -> i64) -> Result<ArrayRef> {
-    map_rounded(array, ty, 9, f)
+    map_rounded::<9>(array, ty, f)
 }
 
 /// The same, once each instant is rounded to so many digits of a second.
 #[inline(always)]
-fn map_rounded(array: &ArrayRef, ty: &Type, precision: u8, f: impl Fn(i64) -> i64) -> Result<ArrayRef> {
-    let millis = |ticks: i64, unit| from_ticks(ticks, unit, Zone::UTC).round(precision).millis;
+fn map_rounded<const DIGITS: u8>(array: &ArrayRef, ty: &Type, f: impl Fn(i64) -> i64) -> Result<ArrayRef> {
+    let millis = |ticks: i64, unit| from_ticks(ticks, unit, Zone::UTC).round(DIGITS).millis;
     // Each of the common cases has a loop of its own, which chooses nothing for a row.
     let values: Vec<i64> = match Moment::values(array, ty) {
         Ok(Moments::Dates(days)) => days.iter().map(|day| f(i64::from(*day) * DAY)).collect(),
         Ok(Moments::Ticks(ticks, TimeUnit::Microsecond, Zone::UTC)) => {
             ticks.iter().map(|ticks| f(millis(*ticks, TimeUnit::Microsecond))).collect()
         }
+        Ok(Moments::Ticks(ticks, TimeUnit::Microsecond, zone)) => {
+            let (offset, instants) = (zone.offsets(), ticks.iter().map(|ticks| millis(*ticks, TimeUnit::Microsecond)));
+            instants.map(|instant| f(instant + offset(instant))).collect()
+        }
         Ok(Moments::Ticks(ticks, unit, zone)) => {
             let offset = zone.offsets();
             ticks.iter().map(|ticks| millis(*ticks, unit)).map(|instant| f(instant + offset(instant))).collect()
         }
-        _ => return map_array(array, ty, &Type::Bigint, |at: Moment| Ok(f(at.round(precision).local()))),
+        _ => return map_array(array, ty, &Type::Bigint, |at: Moment| Ok(f(at.round(DIGITS).local()))),
     };
     Ok(Arc::new(Int64Array::new(values.into(), array.nulls().cloned())))
 }
@@ -53,7 +57,7 @@ pub fn days(array: &ArrayRef, ty: &Type) -> Result<ArrayRef> {
 
 /// The same, once each instant is rounded to a millisecond.
 pub fn rounded_days(array: &ArrayRef, ty: &Type) -> Result<ArrayRef> {
-    map_rounded(array, ty, 3, |local| local.div_euclid(DAY))
+    map_rounded::<3>(array, ty, |local| local.div_euclid(DAY))
 }
 
 /// Gives what `f` makes of each of the [`days`].

@@ -1,6 +1,6 @@
 //! The functions that give a value a zone, or ask for its zone, and those of Unix time.
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, make_array};
 use datafusion::common::{Result, ScalarValue};
 use foldhash::HashMap;
 
@@ -136,6 +136,14 @@ fn interval_zone(millis: i64) -> Result<Zone> {
 fn at_timezone(call: &Invocation) -> Result<ArrayRef> {
     let (mut zones, context) = (zones(call), call.context());
     match (call.arg_type(1), call.returns()) {
+        // The zone is part of the type, and the instants stay as they are.
+        (_, &Type::TimestampTz { precision, zone: Some(zone) })
+            if matches!(*call.arg_type(0), Type::TimestampTz { precision: own @ (3 | 6 | 9), zone: Some(_) } if own == precision)
+                && call.arg_type(1).is_text()
+                && call.constant(1)?.is_some_and(|name| zones(name).is_ok_and(|named| named == zone)) =>
+        {
+            Ok(make_array(call.raw(0).to_data().into_builder().data_type(call.returns().to_arrow()).build()?))
+        }
         (Type::IntervalDayTime, _) => call.map2(|at: Moment, millis| Ok(Moment { zone: interval_zone(millis)?, ..at })),
         (_, Type::TimeTz(_)) => {
             call.map2(|at: Moment, name| Ok(Moment { zone: present_offset(zones(name)?, &context), ..at }))

@@ -6,6 +6,7 @@
 //! The steps are inlined by force, so that a caller's loop keeps the position and each token in registers.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use indexmap::Equivalent;
 use smallvec::SmallVec;
@@ -100,7 +101,16 @@ impl<'a> Quoted<'a> {
 
     #[inline(always)]
     pub fn is(self, text: &str) -> bool {
-        if self.escapes > 0 { text.equivalent(&self.decode()) } else { self.raw == text }
+        if self.escapes > 0 { text.equivalent(&self.decode()) } else { is_same(self.raw.as_bytes(), text.as_bytes()) }
+    }
+}
+
+/// A name that is likely to come next, and that is written without escapes.
+pub struct Guess(Box<str>);
+
+impl Guess {
+    pub fn new(name: &str) -> Option<Self> {
+        (plain_prefix(name.as_bytes()) == name.len()).then(|| Self(name.into()))
     }
 }
 
@@ -154,14 +164,20 @@ impl<'a> Reader<'a> {
     /// The next name and value of the object that is being read.
     #[inline(always)]
     pub fn member(&mut self) -> Read<Option<(Quoted<'a>, Token<'a>)>> {
-        let Some(name) = self.name()? else { return Ok(None) };
+        self.member_guessing(None)
+    }
+
+    /// The same. It is quicker if the name is the one that is guessed, since it need not search for its end.
+    #[inline(always)]
+    pub fn member_guessing(&mut self, guess: Option<&Guess>) -> Read<Option<(Quoted<'a>, Token<'a>)>> {
+        let Some(name) = self.name(guess)? else { return Ok(None) };
         Ok(Some((name, self.token()?)))
     }
 
     /// Reads on in an object to the first member whose name is wanted, and gives that one's value.
     #[inline(always)]
     pub fn find_member(&mut self, mut is_wanted: impl FnMut(Quoted<'a>) -> bool) -> Read<Option<Token<'a>>> {
-        while let Some(name) = self.name()? {
+        while let Some(name) = self.name(None)? {
             if is_wanted(name) {
                 return self.token().map(Some);
             }
@@ -173,12 +189,24 @@ impl<'a> Reader<'a> {
 
     /// The next name of the object that is being read. Its value comes next.
     #[inline(always)]
-    fn name(&mut self) -> Read<Option<Quoted<'a>>> {
-        if !self.has_next(b'}')? {
+    fn name(&mut self, guess: Option<&Guess>) -> Read<Option<Quoted<'a>>> {
+        if !self.just_opened && self.rest().starts_with(b",\"") {
+            self.at += 2;
+        } else if self.has_next(b'}')? {
+            self.expect(b'"')?;
+        } else {
             return Ok(None);
         }
-        self.expect(b'"')?;
-        let name = self.string()?;
+        let name = match guess {
+            Some(Guess(guess))
+                if let Some([name @ .., b'"']) = self.rest().get(..=guess.len())
+                    && is_same(name, guess.as_bytes()) =>
+            {
+                self.at += guess.len() + 1;
+                Quoted { raw: self.part(self.at - 1 - guess.len()..self.at - 1), escapes: 0 }
+            }
+            _ => self.string()?,
+        };
         self.expect(b':')?;
         Ok(Some(name))
     }
@@ -197,7 +225,7 @@ impl<'a> Reader<'a> {
     pub fn raw(&mut self, token: Token<'a>) -> Read<&'a str> {
         let start = self.token_at;
         self.skip(token)?;
-        Ok(&self.text[start..self.at])
+        Ok(self.part(start..self.at))
     }
 
     /// Moves past the array or object that `token` began, and counts what it holds. A scalar holds nothing.
@@ -284,13 +312,13 @@ impl<'a> Reader<'a> {
             self.eat(|byte| matches!(byte, b'+' | b'-'));
             self.digits()?;
         }
-        let text = &self.text[self.token_at..self.at];
+        let text = self.part(self.token_at..self.at);
         Ok(if self.at == integer_end { Token::Integer(text) } else { Token::Float(text) })
     }
 
     #[inline(always)]
     fn digits(&mut self) -> Read<usize> {
-        let count = self.text.as_bytes()[self.at..].iter().take_while(|byte| byte.is_ascii_digit()).count();
+        let count = digit_prefix(self.rest());
         self.at += count;
         if count == 0 { Err(Malformed) } else { Ok(count) }
     }
@@ -310,12 +338,12 @@ impl<'a> Reader<'a> {
             escapes += 1;
         }
         self.at += 1;
-        Ok(Quoted { raw: &self.text[start..self.at - 1], escapes })
+        Ok(Quoted { raw: self.part(start..self.at - 1), escapes })
     }
 
     #[inline(always)]
     fn expect(&mut self, wanted: u8) -> Read<()> {
-        if self.skip_space() != Some(wanted) {
+        if self.peek() != Some(wanted) && self.skip_space() != Some(wanted) {
             return Err(Malformed);
         }
         self.at += 1;
@@ -331,10 +359,24 @@ impl<'a> Reader<'a> {
 
     #[inline(always)]
     fn skip_space(&mut self) -> Option<u8> {
-        while self.peek().is_some_and(is_space) {
+        while self.peek().is_some_and(|byte| byte <= b' ' && is_space(byte)) {
             self.at += 1;
         }
         self.peek()
+    }
+
+    #[inline(always)]
+    fn rest(&self) -> &'a [u8] {
+        self.text.as_bytes().get(self.at..).unwrap_or_default()
+    }
+
+    /// The reader only ever stops beside an ASCII byte, so both ends are between characters.
+    #[inline(always)]
+    #[allow(unsafe_code, reason = "to check that again takes a tenth of the time")]
+    fn part(&self, range: Range<usize>) -> &'a str {
+        debug_assert!(self.text.get(range.clone()).is_some());
+        // SAFETY: Each caller passes the place of a whole token, or of what is between a string's quotes.
+        unsafe { self.text.get_unchecked(range) }
     }
 
     #[inline(always)]
@@ -346,6 +388,37 @@ impl<'a> Reader<'a> {
 #[inline(always)]
 fn is_space(byte: u8) -> bool {
     matches!(byte, b' ' | b'\t' | b'\n' | b'\r')
+}
+
+/// For a short text, a call of `memcmp` costs more than the comparison.
+#[inline(always)]
+pub fn is_same(a: &[u8], b: &[u8]) -> bool {
+    #[inline(always)]
+    fn ends<const N: usize>(text: &[u8]) -> Option<([u8; N], [u8; N])> {
+        Some((*text.first_chunk()?, *text.last_chunk()?))
+    }
+    a.len() == b.len()
+        && match a.len() {
+            2..4 => ends::<2>(a) == ends(b),
+            4..8 => ends::<4>(a) == ends(b),
+            8..=16 => ends::<8>(a) == ends(b),
+            _ => a == b,
+        }
+}
+
+/// How many digits the bytes begin with. For up to seven, no branch depends on that.
+#[inline(always)]
+fn digit_prefix(bytes: &[u8]) -> usize {
+    const ONES: u64 = u64::MAX / 255;
+    if let Some(word) = bytes.first_chunk() {
+        // A carry spoils only the bytes after one that is no digit.
+        let values = u64::from_le_bytes(*word) ^ (ONES * u64::from(b'0'));
+        let others = (values | values.wrapping_add(ONES * 0x76)) & (ONES << 7);
+        if others != 0 {
+            return others.trailing_zeros() as usize / 8;
+        }
+    }
+    bytes.iter().take_while(|byte| byte.is_ascii_digit()).count()
 }
 
 /// How many bytes come before the first quote, backslash or control character.
@@ -424,6 +497,22 @@ mod tests {
             valid += usize::from(expected);
         }
         assert!((2_000..18_000).contains(&valid), "{valid}");
+    }
+
+    #[test]
+    fn a_guess_changes_no_member() {
+        let names =
+            ["", "a", "ab", "abc", "é", "a\"", "a\\", "\n", "a\":1,\"b", "sixteen letters.", "sixteen letters!"];
+        let documents = names.map(|name| format!("{{\"{name}\":1, \"{name}\" :2,\"{name}"));
+        for (document, guess) in itertools::iproduct!(&documents, names.map(Guess::new).iter()) {
+            let members = |guess| {
+                let (mut reader, _) = Reader::open(document).unwrap();
+                let all: Read<Vec<_>> =
+                    std::iter::from_fn(|| reader.member_guessing(guess).transpose()).take(2).collect();
+                format!("{all:?} {:?}", all.is_ok().then(|| reader.member_guessing(guess)))
+            };
+            assert_eq!(members(guess.as_ref()), members(None), "{document}");
+        }
     }
 
     #[test]

@@ -39,7 +39,9 @@ impl Parts {
         for (row, &view) in texts.views().iter().enumerate() {
             let ByteView { length, buffer_index, offset, .. } = view.into();
             if length <= MAX_INLINE_VIEW_LEN {
-                found.set_bit(row, self.are_in(texts.value(row).as_bytes()));
+                if length as usize >= self.parts[self.longest].needle().len() {
+                    found.set_bit(row, self.are_in(texts.value(row).as_bytes()));
+                }
                 continue;
             }
             let (buffer, start) = (buffer_index as usize, offset as usize);

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{Array, ArrayRef, AsArray, ByteView, MAX_INLINE_VIEW_LEN, StringViewArray, StringViewBuilder};
 use arrow::buffer::Buffer;
 use datafusion::common::Result;
-use holdfast_columns::own_texts;
+use holdfast_columns::{long_text_bytes, own_texts};
 use holdfast_interrupt::processor::Vectors;
 use holdfast_protocol::Optimization;
 use itertools::Itertools;
@@ -36,7 +36,7 @@ pub fn upper_all(call: &Invocation) -> Result<ArrayRef> {
 
 fn convert_all(call: &Invocation, letter: impl Fn(u8) -> u8, text: impl Fn(&mut String, &str)) -> Result<ArrayRef> {
     let texts = call.raw(0).as_string_view();
-    let by_buffer = texts.total_buffer_bytes_used() <= MOST_BUFFER_BYTES
+    let by_buffer = long_text_bytes(texts.views()) <= MOST_BUFFER_BYTES
         && texts.iter().flatten().take(SAMPLE_ROWS).filter(|text| !text.is_ascii()).count() <= SAMPLE_ROWS / 2
         && Optimization::CaseByBuffer.fires();
     if by_buffer { Ok(Arc::new(convert_buffers(texts, letter, text))) } else { call.write1(text) }

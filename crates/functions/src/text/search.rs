@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringViewArray};
 use datafusion::common::Result;
 use datafusion::logical_expr::Expr;
+use holdfast_columns::long_text_bytes;
 use memchr::memmem::{self, Finder};
 
 use super::counts::continuation_bytes;
@@ -88,7 +89,7 @@ fn is_plainly_ascii(texts: &StringViewArray) -> bool {
     const INLINE_BYTES: u32 = 12;
     const HIGH_BITS: u128 = u128::from_ne_bytes([0x80; 16]) << 32;
     let inline = texts.views().iter().fold(0, |all, &view| all | if view as u32 <= INLINE_BYTES { view } else { 0 });
-    let (buffers, used) = (texts.data_buffers(), texts.total_buffer_bytes_used());
+    let (buffers, used) = (texts.data_buffers(), long_text_bytes(texts.views()));
     let are_full = || buffers.iter().map(|buffer| buffer.len()).sum::<usize>() <= 4 * used;
     inline & HIGH_BITS == 0 && (used == 0 || (are_full() && buffers.iter().all(|buffer| buffer.is_ascii())))
 }

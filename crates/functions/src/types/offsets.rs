@@ -30,7 +30,9 @@ impl Offsets {
     #[inline]
     pub fn at(&self, second: i64) -> Option<i32> {
         let first = *self.index.get(usize::try_from(second >> SPAN_BITS).ok()?)?;
-        self.periods[first.into()..].iter().find(|(end, _)| second < *end).map(|(_, offset)| *offset)
+        // In a span with a transition, no branch could predict on which side of it an instant is.
+        let first = usize::from(first) + usize::from(second >= self.periods[usize::from(first)].0);
+        self.periods[first..].iter().find(|(end, _)| second < *end).map(|(_, offset)| *offset)
     }
 }
 

@@ -203,16 +203,19 @@ impl Block {
     /// Like `take`, for an operator that may keep the result, and would be charged for all the memory that it points
     /// to.
     pub fn take_owned(&self, rows: &Rows) -> Result<ArrayRef, ArrowError> {
-        let array = match (self, rows) {
-            (Self::Plain(array), Rows::Run(run)) if !matches!(array.data_type(), DataType::Decimal64(..)) => {
-                copy(&array.slice(run.start, run.len()))?
-            }
-            _ => self.take(rows)?,
-        };
         // Rows that share their dictionary have equal views for equal texts, which lets operators work once for each.
         let shared_bytes =
             NEGLIGIBLE_BYTES + if let Self::Coded(..) = self { rows.len() * SHARED_BYTES_PER_ROW } else { 0 };
         let is_large = |buffers: &[Buffer]| buffers.iter().map(Buffer::len).sum::<usize>() > shared_bytes;
+        // Those that get buffers of their own in any case.
+        let is_remade = |array: &ArrayRef| {
+            matches!(array.data_type(), DataType::Decimal64(..))
+                || array.as_string_view_opt().is_some_and(|strings| is_large(strings.data_buffers()))
+        };
+        let array = match (self, rows) {
+            (Self::Plain(array), Rows::Run(run)) if !is_remade(array) => copy(&array.slice(run.start, run.len()))?,
+            _ => self.take(rows)?,
+        };
         map_leaf_values(&array, &mut |array| {
             Ok(match (array.as_string_view_opt(), array.as_binary_view_opt()) {
                 (Some(strings), _) if is_large(strings.data_buffers()) => Arc::new(own_texts(strings)),

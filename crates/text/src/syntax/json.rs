@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 
 use arrow::datatypes::DataType;
-use holdfast_functions::json::reader::{Malformed, Read, Reader};
+use holdfast_functions::json::reader::{Guess, Malformed, Read, Reader, is_same};
 use holdfast_tables::text::{HiveLines, OpenXOptions};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -55,19 +55,32 @@ fn explain(json: &str) -> String {
 }
 
 /// Gives each key and value of the object with which `json` begins to `read`. Nothing may follow it, if `is_all`.
-#[inline]
 pub fn for_each_entry<'a>(
     json: &'a str,
     is_all: bool,
     mut read: impl FnMut(Cow<'a, str>, &'a str),
+) -> Result<(), String> {
+    for_each_entry_guessing(json, is_all, None, |key, value| {
+        read(key, value);
+        None
+    })
+}
+
+/// The same, with a guess at the first key. `read` gives one at the next.
+#[inline(always)]
+fn for_each_entry_guessing<'a, 'g>(
+    json: &'a str,
+    is_all: bool,
+    mut guess: Option<&'g Guess>,
+    mut read: impl FnMut(Cow<'a, str>, &'a str) -> Option<&'g Guess>,
 ) -> Result<(), String> {
     if !json.trim_ascii_start().starts_with('{') {
         return Err("it is not a JSON object".into());
     }
     let mut read_all = || -> Read<()> {
         let (mut reader, _) = Reader::open(json)?;
-        while let Some((key, value)) = reader.member()? {
-            read(key.unicode().ok_or(Malformed)?, reader.raw(value)?);
+        while let Some((key, value)) = reader.member_guessing(guess)? {
+            guess = read(key.unicode().ok_or(Malformed)?, reader.raw(value)?);
         }
         if is_all { reader.finish() } else { Ok(()) }
     };
@@ -152,9 +165,11 @@ fn by_key<'a>(record: &Record, json: &'a str, rules: Rules<'_>, found: &mut Foun
     let (mut next, mut fault) = (0, None);
     found.resize(record.keys.len(), None);
     let (is_exact, has_distinct_keys) = (matches!(rules, Rules::Exact), record.keys.len() == record.positions.len());
-    for_each_entry(json, is_exact, |key, value| {
+    let guess = |position: usize| record.guesses.get(position)?.as_ref();
+    for_each_entry_guessing(json, is_exact, guess(0), |key, value| {
         // Most files have their keys in one order.
-        let is_next = has_distinct_keys && record.keys.get(next).is_some_and(|expected| is_same(expected, &key));
+        let is_next = has_distinct_keys
+            && record.keys.get(next).is_some_and(|expected| is_same(expected.as_bytes(), key.as_bytes()));
         let known = is_next.then_some(next).or_else(|| record.positions.get(&*key).copied());
         match (known.or_else(|| alike(record, &key, rules)), rules) {
             (Some(position), _) => {
@@ -174,25 +189,9 @@ fn by_key<'a>(record: &Record, json: &'a str, rules: Rules<'_>, found: &mut Foun
             }
             (None, _) => {}
         }
+        guess(next)
     })?;
     fault.map_or(Ok(()), |fault| Err(fault.into()))
-}
-
-/// For a short text, a call of `memcmp` costs more than the comparison.
-#[inline(always)]
-fn is_same(a: &str, b: &str) -> bool {
-    #[inline(always)]
-    fn ends<const N: usize>(text: &[u8]) -> Option<([u8; N], [u8; N])> {
-        Some((*text.first_chunk()?, *text.last_chunk()?))
-    }
-    let (a, b) = (a.as_bytes(), b.as_bytes());
-    a.len() == b.len()
-        && match a.len() {
-            2..4 => ends::<2>(a) == ends(b),
-            4..8 => ends::<4>(a) == ends(b),
-            8..=16 => ends::<8>(a) == ends(b),
-            _ => a == b,
-        }
 }
 
 /// The position of a key that is not spelled like its field.
