@@ -34,7 +34,7 @@ The measured build also had the six changes below.
 
 ## Built, and not in the product
 These six are new mechanisms, and were ready only after the release had been closed to those. Each has a test, and together they passed `tests/sql` and 388 end-to-end tests of frames, memory and nested columns.
-No fault test has run on them. They are the first things to take up.
+No fault test has run on them. Five [have since been taken up](functions-by-batch.md), and `count(DISTINCT)` [earlier](encoded-columns.md#what-it-gained).
 
 | commit | change | query | before | with it |
 |---|---|---|---:|---:|

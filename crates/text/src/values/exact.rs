@@ -135,3 +135,17 @@ fn timestamp(text: &str, has_zone: bool) -> Option<i64> {
     }
     rest.end(seconds * 1_000_000 + nanoseconds / 1000)
 }
+
+#[cfg(test)]
+#[test]
+fn short_numbers_are_the_doubles_that_the_standard_library_reads() {
+    use rand::prelude::*;
+    let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    for count in (1..=SAFE_DIGITS).cycle().take(30_000) {
+        let mut text = String::from_iter((0..count).map(|_| random.random_range('0'..='9')));
+        text.insert(random.random_range(0..=count), '.');
+        for text in [format!("-{text}"), text] {
+            assert_eq!(json_double(&text).map(f64::to_bits), text.parse().ok().map(f64::to_bits), "{text}");
+        }
+    }
+}
