@@ -45,6 +45,7 @@ Now the limit falls from a burst's fifth second, and a query's own work counts i
 ## What is not shown
 - **No day has been simulated at 2,500 workers.** A day takes 5 CPU minutes at 50 workers, and about three times that at 100. At 2,500 the shuffles' readers take most of the time.
 - A small fleet overstates the bill. One machine from each pool is 7% of 50 workers, and each query at night wakes all three.
+  On 100 workers, with the bursts' margin but before the last change, it was 1.64. The p95 were then 1.65, 2.17 and 1.63 times the fixed fleet's.
 - Queries at night wait for a machine. They are 3% of the ad hoc ones, and the first burst is 4% of the dashboards, so each p95 is really a high percentile of the rest.
 - The day on real processes was run once, on a machine at load 100 to 500, where the fixed fleet happened to be the slower. It has only shown that the benchmark works, and that every answer was right.
 
