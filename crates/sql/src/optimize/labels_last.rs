@@ -89,6 +89,25 @@ fn sure_groups(aggregate: &Aggregate) -> (f64, f64) {
     (finest.sorted_by(f64::total_cmp).product::<f64>().min(groups.rows), groups.row_bytes())
 }
 
+/// The bytes of the columns that the labels are computed from.
+fn most_bytes(plan: &LogicalPlan, labels: Vec<Expr>) -> Result<f64> {
+    if let LogicalPlan::Projection(projection) = plan {
+        let labels = labels.into_iter().map(|label| defined_by(projection, label)).try_collect()?;
+        return most_bytes(&projection.input, labels);
+    }
+    let (estimate, columns) = (Estimate::of(plan), labels.iter().flat_map(Expr::column_refs).sorted().dedup());
+    Ok(columns.map(|column| estimate.values(&column.clone().into(), plan.schema()).bytes).sum())
+}
+
+/// The same expression over the projection's input.
+fn defined_by(projection: &Projection, expr: Expr) -> Result<Expr> {
+    let define = |part: Expr| {
+        let at = part.try_as_col().and_then(|column| projection.schema.maybe_index_of_column(column));
+        Ok(at.map_or(Transformed::no(part), |at| Transformed::yes(projection.expr[at].clone().unalias())))
+    };
+    expr.transform_up(define).data()
+}
+
 /// The small table with its numbers, and the column that it has for each label.
 struct Table {
     rows: LogicalPlan,
@@ -109,15 +128,9 @@ impl Search<'_, '_> {
         match plan {
             _ if labels.is_empty() => Ok(None),
             LogicalPlan::Projection(projection) => {
-                let define = |part: Expr| {
-                    let at = part.try_as_col().and_then(|column| projection.schema.maybe_index_of_column(column));
-                    Ok(at.map_or(Transformed::no(part), |at| Transformed::yes(projection.expr[at].clone().unalias())))
-                };
-                let defined = |(at, label): Label| label.transform_up(define).data().map(|label| (at, label));
-                let Some(input) = self.numbered(&projection.input, labels.into_iter().map(defined).try_collect()?)?
-                else {
-                    return Ok(None);
-                };
+                let defined = |(at, label): Label| defined_by(projection, label).map(|label| (at, label));
+                let labels = labels.into_iter().map(defined).try_collect()?;
+                let Some(input) = self.numbered(&projection.input, labels)? else { return Ok(None) };
                 let exprs = projection.expr.iter().cloned().chain([self.number.clone().into()]).collect();
                 Ok(Some(LogicalPlan::Projection(Projection::try_new(exprs, Arc::new(input))?)))
             }
@@ -149,12 +162,10 @@ impl Search<'_, '_> {
                     && !label.contains_scalar_subquery()
             };
             let own = labels.iter().filter(is_own).cloned().collect_vec();
-            let estimate = Estimate::of(input);
-            let columns = own.iter().flat_map(|(_, label)| label.column_refs()).unique();
-            let bytes = columns.map(|column| estimate.values(&column.clone().into(), input.schema()).bytes);
-            if bytes.sorted_by(f64::total_cmp).sum::<f64>() < LEAST_LABEL_BYTES {
+            if most_bytes(input, own.iter().map(|(_, label)| label.clone()).collect())? < LEAST_LABEL_BYTES {
                 continue;
             }
+            let estimate = Estimate::of(input);
             let numbered = match estimate.rows <= self.most_rows && estimate.unfiltered_rows <= MOST_TABLE_ROWS {
                 true => Some(self.number_table(input, own)?),
                 false => self.numbered(input, own)?,
