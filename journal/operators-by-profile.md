@@ -30,6 +30,7 @@ To trust the comparison with the other workers alone would end that too. It has 
 |---|---|---:|---:|
 | `sort_in_pieces` and a radix sort, with a quicker `lag` | Nine with windows over 5 to 29 million rows | 41.4 | 33.3 |
 | `labels_last` | `labels_as_keys`, which groups by an item's description and a day | 10.8 | 2.05 |
+| The same, with the other changes | TPC-DS q23 | 5.48 | 3.04 |
 | `repeated_join` | `shoppers_by_month`, a star join with two distinct counts | 2.66 | 1.53 |
 | A runtime filter is tried if its side is slight beside the scan | TPC-DS q72, one run, with the other changes | 2.73 | 1.42 |
 | `combined_codes` | Six star joins | 9.55 | 8.29 |
@@ -38,6 +39,9 @@ To trust the comparison with the other workers alone would end that too. It has 
 | All, with probes that skip the rows without a match by their bits, and constant texts as codes | The same six | 9.70 | 8.29 |
 
 The last four rows show the noise: the two together seem to gain less than one alone.
+
+All of TPC-DS took 61.9 against 80.4 for `20fc39e7`, in one run at a load of over 100. That includes the probe's spinning in both, and that day's other changes.
+The race against the peers was not run again.
 
 **Sorts.** To fetch the rows in their order cost 16 ns a value, as each was a cache miss. The first round now deals the rows into ranges of 8,192 by their packed keys' highest
 bits, and the columns follow. Each range is then sorted and fetched in the cache. Dealing by the first key alone would have been simpler, but would work out a text's ranks twice, and do nothing
