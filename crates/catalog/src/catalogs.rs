@@ -22,8 +22,9 @@ use crate::external_locations::ExternalLocations;
 use crate::metastore::{self, Metastore};
 use crate::uncommitted::Uncommitted;
 use crate::write::gate::Neighbours;
+use crate::write::unload::NoTables;
 use crate::write::upkeep::Switches;
-use crate::{CatalogUrl, Positions, Request, Selection, TableName};
+use crate::{CatalogUrl, Intent, Positions, Request, Selection, TableName};
 
 /// A client is waiting for the pin. It is better told soon that the store is down, and to send its query again.
 const RETRY_FOR: Duration = Duration::from_secs(4);
@@ -32,6 +33,8 @@ const RETRY_FOR: Duration = Duration::from_secs(4);
 #[derive(Clone, Debug)]
 pub struct Catalogs {
     pub(crate) by_name: BTreeMap<String, Catalog>,
+    /// Carries out each `UNLOAD`. It has no name and no table.
+    of_unloads: Catalog,
     pub(crate) external_locations: Arc<ExternalLocations>,
     pub(crate) sources: BTreeMap<String, Source>,
     metastores: Arc<Metastores>,
@@ -88,6 +91,7 @@ impl Catalogs {
         let sources = urls.iter().map(|given| (given.name.clone(), metastore::source(&given.url))).collect();
         Ok(Self {
             by_name: by_name.collect(),
+            of_unloads: catalog((Arc::new(NoTables), None), Switches::default()),
             external_locations: Arc::default(),
             sources,
             metastores,
@@ -166,6 +170,11 @@ impl Catalogs {
 
     pub fn get(&self, name: &str) -> Option<&Catalog> {
         self.by_name.get(name)
+    }
+
+    /// The catalog that commits the intent.
+    pub fn of(&self, intent: &Intent) -> Option<&Catalog> {
+        if intent.unloads() { Some(&self.of_unloads) } else { self.get(&intent.catalog) }
     }
 
     /// The catalog that a write to this name goes to.

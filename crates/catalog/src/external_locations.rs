@@ -114,6 +114,22 @@ impl Catalogs {
 
     /// Fails unless `table` may be declared at `folder`. `matters` says which tables are restricted for the user.
     pub async fn check_place(&self, table: &TableName, folder: &Address, matters: Matters<'_>) -> Result<()> {
+        self.check_may_name(table, folder, matters).await?;
+        let path = path_of(folder);
+        match on_disk(move || Ok(path.is_none_or(|path| path.is_dir()))).await? {
+            true => Ok(()),
+            false => Err(QueryError::new(ErrorCode::InvalidQuery, format!("{folder} is no folder"))),
+        }
+    }
+
+    /// The `--external-location` on a disk below which the folder lies, if that exists. It looks at the disk.
+    pub(crate) fn open_folder_above(&self, folder: &Address) -> Option<PathBuf> {
+        let roots = self.external_locations.open.iter().filter(|root| lies_in(folder, root));
+        roots.filter_map(path_of).find(|root| root.is_dir())
+    }
+
+    /// Like [`Self::check_place`], for a folder that need not exist.
+    pub(crate) async fn check_may_name(&self, table: &TableName, folder: &Address, matters: Matters<'_>) -> Result<()> {
         let denied =
             |why: &str| QueryError::new(ErrorCode::PermissionDenied, format!("SQL may not name {folder}: {why}"));
         let (name, own, locations) = (table.clone(), folder.clone(), self.external_locations.clone());
@@ -146,11 +162,7 @@ impl Catalogs {
         if sharing.values().flatten().any(matters) {
             return Err(denied("it has files of a table that the access rules restrict"));
         }
-        let path = path_of(folder);
-        match on_disk(move || Ok(path.is_none_or(|path| path.is_dir()))).await? {
-            true => Ok(()),
-            false => Err(QueryError::new(ErrorCode::InvalidQuery, format!("{folder} is no folder"))),
-        }
+        Ok(())
     }
 }
 

@@ -53,7 +53,11 @@ impl Intent {
             (name, Found { location: None, uuid: Some(uuid.clone()) })
         };
         let uuid = match &self.operation {
-            Operation::Nothing | Operation::CreateSchema | Operation::DropSchema | Operation::External(_) => {
+            Operation::Nothing
+            | Operation::CreateSchema
+            | Operation::DropSchema
+            | Operation::External(_)
+            | Operation::Unload(_) => {
                 return Vec::new();
             }
             Operation::DropSchemaCascade(members) => {

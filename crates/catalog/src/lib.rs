@@ -25,7 +25,7 @@ pub use found::Found;
 pub use holdfast_connector::{
     Alteration, Automatic, ColumnChange, ColumnDefinition, ColumnLineage, DEFAULT_CATALOG, DEFAULT_SCHEMA, IfExists,
     Lineage, Procedure, Property, Request, SYSTEM_CATALOG, Selection, Shift, SnapshotIdentity, TableDefinition,
-    TableName, View, WritePlan,
+    TableName, Unload, View, WritePlan,
 };
 pub use holdfast_formats::{ImmutableFile, table_of_files};
 use holdfast_formats::{hive, iceberg};

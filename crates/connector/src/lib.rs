@@ -25,7 +25,7 @@ pub use lineage::{ColumnLineage, Concerns, Lineage, Shift};
 pub use name::{AsOf, MetadataTable, Selection, TableName};
 pub use request::{
     Alteration, Automatic, ColumnChange, ColumnDefinition, ColumnPosition, IfExists, Kind, PartitionSync, Procedure,
-    Property, Request, TableDefinition,
+    Property, Request, TableDefinition, Unload,
 };
 pub use snapshot::SnapshotIdentity;
 pub use statistics::ExactStatistic;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 pub use holdfast_commit::Kind;
 use holdfast_functions::Type;
+use holdfast_plan::write::{Compression, UnloadFormat};
 use serde::{Deserialize, Serialize};
 
 use crate::View;
@@ -52,6 +53,18 @@ pub enum Request {
         to_schema: String,
         to_name: String,
     },
+    /// It names no catalog and no table.
+    Unload(Unload),
+}
+
+/// Where an `UNLOAD` puts the rows of its query, and how.
+#[derive(Clone, Debug)]
+pub struct Unload {
+    /// As the statement has it.
+    pub place: String,
+    pub columns: Vec<(String, Type)>,
+    pub format: UnloadFormat,
+    pub compression: Compression,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -80,9 +93,12 @@ impl Request {
             | Self::Drop { if_exists: lenient, .. }
             | Self::Rename { if_exists: lenient, .. } => lenient,
             Self::CreateTable { if_exists, .. } | Self::CreateView { if_exists, .. } => if_exists == IfExists::Keep,
-            Self::Insert | Self::Execute(_) | Self::ChangeRows { .. } | Self::Truncate | Self::SyncPartitions(_) => {
-                false
-            }
+            Self::Insert
+            | Self::Execute(_)
+            | Self::ChangeRows { .. }
+            | Self::Truncate
+            | Self::SyncPartitions(_)
+            | Self::Unload(_) => false,
         }
     }
 }

@@ -206,7 +206,7 @@ impl Leftovers {
         if is_foreign && !intent.writes_table() {
             return self.remove(note).await;
         }
-        let catalog = node.catalogs.get(&intent.catalog).ok_or_else(|| missing_catalog(&intent))?;
+        let catalog = node.catalogs.of(&intent).ok_or_else(|| missing_catalog(&intent))?;
         let is_applied = log.state() == QueryState::Complete && !log.withdrawn;
         let is_settled = is_foreign || (log.prepared.is_some() && (is_applied || log.withdrawn));
         // Anybody may end a write that is not prepared, but only its owner gives up the files of one that is.

@@ -44,6 +44,22 @@ pub struct WriteSpec {
     pub takes_only_parquet_names: bool,
     /// For a compaction whose rows stay in their partitions: how many consecutive splits of its scan each partition has.
     pub splits_in_partitions: Vec<usize>,
+    /// Present for an `UNLOAD`, whose files belong to no table.
+    pub unload: Option<UnloadFormat>,
+}
+
+/// For the two formats of text, the stage's rows have each value as it is to be spelled. Only CSV's floats are still numbers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnloadFormat {
+    Parquet,
+    /// Each file begins with the `header`, if there is one.
+    Csv {
+        delimiter: u8,
+        header: Option<Vec<String>>,
+    },
+    Json {
+        names: Vec<String>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -222,12 +222,14 @@ async fn check_target(request: &Request, tables: &dyn Tables, context: &Context)
 fn access(request: &Request, pinned: &PinnedTables, context: &Context) -> Access {
     let tables = reached(pinned).into_iter().map(|(_, table)| table).collect_vec();
     let target = request.write.as_ref().and_then(|write| write.target(context).ok());
+    let target =
+        target.map(|name| [name.catalog, name.schema, name.table].iter().filter(|it| !it.is_empty()).join("."));
     Access {
         has_barrier: tables.iter().any(|table| table.is_barrier()),
         has_hidden_columns: tables.iter().any(|table| table.is_restricted()),
         tables: tables.iter().map(|table| table.path.join(".")).sorted().dedup().collect(),
         snapshots: tables.iter().filter_map(|table| snapshot_id_of(table.provider.as_ref())).sorted().dedup().collect(),
-        target: target.map(|name| [name.catalog, name.schema, name.table].iter().filter(|it| !it.is_empty()).join(".")),
+        target: request.write.as_ref().and_then(|write| write.place()).map(str::to_owned).or(target),
         ..Access::default()
     }
 }
@@ -378,6 +380,9 @@ async fn plan_change(
     tables: &dyn Tables,
     context: &Context,
 ) -> Result<Box<dyn WritePlan>, QueryError> {
+    if matches!(asked, holdfast_connector::Request::Unload(_)) {
+        return tables.plan_write(target, asked).await;
+    }
     metadata::check_catalog(&target.catalog, tables)?;
     let plan = tables.plan_write(target, asked).await?;
     // Only now is it certain which table the name means.

@@ -59,6 +59,8 @@ pub enum WriteTarget<'a> {
     Update { table: &'a TableName, columns: &'a [String] },
     /// A `DELETE` or a `TRUNCATE`.
     Delete(&'a TableName),
+    /// The place of an `UNLOAD`, whichever that is.
+    Place,
 }
 
 /// A catalog or schema that does not exist has nothing in it. Neither `system` nor `information_schema` is asked for.

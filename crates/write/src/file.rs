@@ -167,7 +167,11 @@ impl Files {
 
     pub async fn begin_object(&mut self, name: fn(AttemptId, u32) -> String) -> Result<Object> {
         let Destination { spec, storage, access, attempt, .. } = &self.destination;
-        let name = name(*attempt, self.next_number);
+        // No reader of an `UNLOAD`'s place may take it for data, since the attempt may lose.
+        let name = match spec.unload {
+            Some(_) => format!("_{attempt}_{}.staged", self.next_number),
+            None => name(*attempt, self.next_number),
+        };
         self.next_number = self.next_number.wrapping_add(1);
         let address = parse_address(&format!("{}/{name}", spec.folder)).map_err(external)?;
         let address = Address { grant: spec.grant.clone(), ..address };
@@ -198,6 +202,10 @@ impl File {
 }
 
 impl Object {
+    pub fn memory_bytes(&self) -> usize {
+        self.upload.memory_bytes()
+    }
+
     pub async fn send(&mut self, mut bytes: Vec<u8>) -> Result<()> {
         if bytes.is_empty() {
             return Ok(());

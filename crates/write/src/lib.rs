@@ -1,4 +1,5 @@
-//! Rows to a table's Parquet files and delete files, each described as an Iceberg manifest needs it.
+//! Rows to a table's Parquet files and delete files, each described as an Iceberg manifest needs it. An `UNLOAD`
+//! may ask for CSV or JSON instead.
 //!
 //! A file carries the name of the attempt that wrote it, and means nothing until a commit names it. The crate knows no
 //! catalog, and not whether its attempt will win.
@@ -6,6 +7,7 @@
 mod checksums;
 mod deletes;
 mod file;
+mod lines;
 mod partitions;
 mod position_deletes;
 mod puffin;
@@ -55,6 +57,9 @@ pub async fn write(
     destination: Destination,
     memory: MemoryReservation,
 ) -> Result<Vec<WrittenFile>> {
+    if let Some(format) = lines::LineFormat::of(&destination.spec) {
+        return lines::write(rows, &format, Files::new(destination)?, memory).await;
+    }
     let mut deletions = destination.spec.target.clone().map(Deletions::new);
     let sorting = destination.spec.sorting.clone();
     let (mut files, mut waiting) = (Files::new(destination)?, Partitions::new(&sorting));

@@ -61,6 +61,9 @@ impl Catalog {
         is_garbage: impl Fn(AttemptId) -> bool,
         queries: &dyn Queries,
     ) -> Result<Collected> {
+        if let Operation::Unload(export) = &intent.operation {
+            return export.collect(intent, &self.readers.storage).await.map(Collected::Files);
+        }
         let Operation::Write(write) = &intent.operation else { return Ok(Collected::Files(0)) };
         self.remove_ticket(intent).await;
         let folder = write.files(&self.readers.storage).address(&write.folder)?;
@@ -215,7 +218,7 @@ impl Catalog {
 
     /// For a write that has ended with a certain outcome.
     pub async fn tidy(&self, intent: &Intent, ended: Ended<'_>, queries: &dyn Queries) -> Result<()> {
-        if self.metastore.external_tables().is_some() {
+        if self.metastore.external_tables().is_some() || intent.unloads() {
             return Ok(());
         }
         let gate = Gate { is_due: ended.is_due, ..self.gate(queries) };

@@ -184,6 +184,7 @@ impl Catalog {
         match &intent.operation {
             Operation::Nothing => return Ok(Verdict::Skipped.into()),
             Operation::External(change) => return Box::pin(self.commit_external(commit, change)).await,
+            Operation::Unload(export) => return Box::pin(export.commit(commit, &self.readers.storage)).await,
             _ => {}
         }
         let metastore = self.writable(&intent.catalog)?;
@@ -208,6 +209,9 @@ impl Catalog {
     /// How many rows a commit that was applied has added or changed, if its table still tells.
     pub async fn rows_added(&self, intent: &Intent) -> Result<Option<u64>> {
         let Intent { catalog, schema, name, operation, .. } = intent;
+        if let Operation::Unload(export) = operation {
+            return export.published_rows(intent, &self.readers.storage).await;
+        }
         let Operation::Write(write) = operation else { return Ok(Some(0)) };
         let metastore = self.writable(catalog)?;
         let table = match metastore.relation(schema, name).await? {

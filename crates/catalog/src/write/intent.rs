@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::external::ExternalChange;
 use super::rows::RowChange;
 use super::ticket::Ticket;
+use super::unload::Export;
 use super::upkeep::{OrphanRemoval, Upkeep};
 use super::{Alteration, Fingerprint};
 use crate::iceberg::TableMetadata;
@@ -85,6 +86,8 @@ pub(crate) enum Operation {
     RemoveOrphans(OrphanRemoval),
     /// In a Hive Metastore or Glue.
     External(ExternalChange),
+    /// In no catalog.
+    Unload(Export),
 }
 
 /// A name may be given to another table while a statement runs. The statement still means the one that it found.
@@ -240,6 +243,10 @@ impl Intent {
         matches!(&self.operation, Operation::Write(write) if !matches!(write.base, Base::New(_)))
     }
 
+    pub fn unloads(&self) -> bool {
+        matches!(self.operation, Operation::Unload(_))
+    }
+
     pub fn drops(&self) -> bool {
         matches!(self.operation, Operation::Drop(_) | Operation::DropSchemaCascade(_))
     }
@@ -311,6 +318,9 @@ impl Intent {
 /// The name of what it changes.
 impl fmt::Display for Intent {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Operation::Unload(export) = &self.operation {
+            return f.write_str(&export.place);
+        }
         let dot = if self.name.is_empty() { "" } else { "." };
         write!(f, "{}.{}{dot}{}", self.catalog, self.schema, self.name)
     }

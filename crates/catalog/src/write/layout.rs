@@ -100,6 +100,7 @@ pub(super) fn of(table: &TableMetadata, rows: Rows, token: &str, grant: Option<A
         target: None,
         takes_only_parquet_names: false,
         splits_in_partitions: Vec::new(),
+        unload: None,
     };
     Ok(Layout { columns: fields.iter().map(column).try_collect()?, partitioning, has_row_ids, spec })
 }

@@ -38,6 +38,7 @@ mod table;
 mod ticket;
 mod traces;
 mod transition;
+pub(crate) mod unload;
 pub(crate) mod upkeep;
 
 use std::sync::Arc;

@@ -42,6 +42,9 @@ pub enum Clearance {
 impl Catalog {
     /// Whether any history has committed the intent. Fails with `COMMIT_UNKNOWN` if nothing is left to tell by.
     pub async fn committed(&self, intent: &Intent) -> Result<Option<Committed>> {
+        if let Operation::Unload(_) = intent.operation {
+            return Ok(self.rows_added(intent).await?.map(|rows| Committed { rows: Some(rows) }));
+        }
         let progress = self.progress(intent).await;
         // A late copy of the request that stored the ticket makes it empty again, so a prompt catalog goes before it.
         if progress == Ok(Some(Progress::Unsent)) && timeout(GLANCE, self.is_in_catalog(intent)).await != Ok(Ok(true)) {
@@ -144,7 +147,7 @@ impl Catalog {
     /// Keeps every other history from committing a statement that this ledger has ended without a commit.
     pub async fn rule_out(&self, intent: &Intent, query: &QueryId) -> Result<()> {
         tokio::join!(self.remove_ticket(intent), self.record_giving_up(intent));
-        if self.metastore.external_tables().is_some() {
+        if self.metastore.external_tables().is_some() || intent.unloads() {
             return Ok(());
         }
         self.writable(&intent.catalog)?.rule_out(intent, query).await.map(drop)

@@ -198,6 +198,7 @@ impl Planner<'_> {
             (Request::CreateTable { definition, .. }, _) if external_location(&definition)?.is_some() => {
                 Err(unsupported("only a table in a Hive Metastore or Glue can have an external_location"))
             }
+            (Request::Unload(_), _) => Err(unsupported("an UNLOAD goes to no catalog")),
             (Request::SyncPartitions(_), _) => Err(unsupported("only a Hive table has partitions to synchronize")),
             (Request::CreateTable { definition, .. }, None) => self.create_table(&definition).await,
             (Request::CreateTable { definition, if_exists: IfExists::Replace }, Some(Relation::Table(metadata))) => {

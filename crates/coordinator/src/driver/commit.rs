@@ -390,7 +390,7 @@ impl Commits {
 
     fn catalog(&self, intent: &Intent) -> Result<&Catalog, QueryError> {
         let missing = || format!("this coordinator has no catalog {}", intent.catalog);
-        self.catalogs.get(&intent.catalog).ok_or_else(|| QueryError::new(ErrorCode::CatalogUnavailable, missing()))
+        self.catalogs.of(intent).ok_or_else(|| QueryError::new(ErrorCode::CatalogUnavailable, missing()))
     }
 
     /// The descriptions of the write's files, and the room that they take.

@@ -132,7 +132,7 @@ impl Recovery {
     async fn completion_in_warehouse(&self, log: &QueryLog) -> Option<Vec<Entry>> {
         let count_if_made = async {
             let intent = self.node.commits.intent(&log.id, log.acceptance.change.as_ref()?).await.ok()??;
-            self.node.catalogs.get(&intent.catalog).filter(|catalog| !catalog.is_server())?;
+            self.node.catalogs.of(&intent).filter(|catalog| !catalog.is_server())?;
             self.node.commits.find(log).await.ok()?
         };
         let count = tokio::time::timeout(BRIEF_LOOK, count_if_made).await.ok()??;

@@ -260,7 +260,7 @@ impl Executor<'_> {
         let Some(change) = log.acceptance.change.clone() else { return Err(lost) };
         let intent = match recovery.node.commits.intent(&log.id, &change).await {
             Err(error) if error.code == ErrorCode::StoreUnavailable => return Err(error),
-            intent => intent.ok().flatten().filter(|intent| recovery.node.catalogs.get(&intent.catalog).is_some()),
+            intent => intent.ok().flatten().filter(|intent| recovery.node.catalogs.of(intent).is_some()),
         };
         let Some(intent) = intent else {
             let message = format!(

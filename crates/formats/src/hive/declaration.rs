@@ -76,16 +76,20 @@ fn text<'a>(definition: &'a TableDefinition, name: &str) -> Result<Option<&'a st
 
 /// The place that a definition names, as a URL.
 pub fn external_location(definition: &TableDefinition) -> Result<Option<String>> {
-    let Some(given) = text(definition, EXTERNAL_LOCATION)? else { return Ok(None) };
+    text(definition, EXTERNAL_LOCATION)?.map(|given| folder_url(given, EXTERNAL_LOCATION)).transpose()
+}
+
+/// The URL of a folder that SQL has `given`. Errors call it `what`.
+pub fn folder_url(given: &str, what: &str) -> Result<String> {
     // Other programs that use the metastore would resolve these in ways of their own.
     let is_odd = given.split('/').any(|part| matches!(part, "." | "..")) || given.contains(['%', '*', '?', '#', '\\']);
     match given {
         _ if is_odd || given.contains(char::is_control) => {
-            Err(invalid(format!("{EXTERNAL_LOCATION} must be a plain folder, without .. or any of % * ? # \\")))
+            Err(invalid(format!("{what} must be a plain folder, without .. or any of % * ? # \\")))
         }
-        _ if given.starts_with('/') => Ok(Some(format!("file://{given}"))),
-        _ if given.contains(":/") => Ok(Some(given.to_owned())),
-        _ => Err(invalid(format!("{EXTERNAL_LOCATION} must be a URL, such as 's3://bucket/folder'"))),
+        _ if given.starts_with('/') => Ok(format!("file://{given}")),
+        _ if given.contains(":/") => Ok(given.to_owned()),
+        _ => Err(invalid(format!("{what} must be a URL, such as 's3://bucket/folder'"))),
     }
 }
 

@@ -21,7 +21,9 @@ use holdfast_tables::footer::Footers;
 use moka::future::Cache;
 use tokio::sync::Semaphore;
 
-pub use self::declaration::{Declaration, DeclaredColumn, EXTERNAL_TABLE, TOKEN_PARAMETER, external_location};
+pub use self::declaration::{
+    Declaration, DeclaredColumn, EXTERNAL_TABLE, TOKEN_PARAMETER, external_location, folder_url,
+};
 pub use self::definition::{Column, Description, Folder, HiveOptions, HiveTable};
 use self::moves::Moves;
 use self::snapshot::HiveSnapshot;

@@ -33,6 +33,7 @@ mod series;
 mod set_operation;
 mod signature;
 mod subquery;
+mod unload;
 mod unnest;
 mod values;
 mod view;

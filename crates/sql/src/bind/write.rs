@@ -25,7 +25,8 @@ pub fn output_columns(query: &Query, tables: &PinnedTables, context: &Context) -
     Ok(fields.into_iter().map(|field| OutputColumn { name: field.name, ty: field.ty }).collect())
 }
 
-/// As in Trino, a table has no order, so the query's `ORDER BY` only chooses the rows for its `LIMIT`.
+/// As in Trino, a table has no order, so the query's `ORDER BY` only chooses the rows for its `LIMIT`. The files
+/// of an `UNLOAD` do have one.
 pub fn bind_write(
     write: &Write,
     query: &Query,
@@ -34,7 +35,7 @@ pub fn bind_write(
     context: &Context,
 ) -> Result<Bound> {
     let mut binder = Binder::new(tables, context);
-    let rows = binder.outermost_query(query, false)?;
+    let rows = binder.outermost_query(query, layout.spec.unload.is_some())?;
     let stored = binder.as_stored(write, rows, layout).map_err(at(write.name.span()))?;
     binder.into_bound(stored)
 }
@@ -45,6 +46,10 @@ impl Binder<'_> {
         let (span, mut values) = (write.name.span(), Vec::new());
         for (column, source) in layout.columns.iter().zip(sources(named, layout, fields.len(), span)?) {
             let value = source.map(|position| fields[position].value());
+            let value = match (value, &layout.spec.unload) {
+                (Some(value), Some(format)) => Some(super::unload::spelled(value, format, self.context, span)?),
+                (value, _) => value,
+            };
             values.push((column.name.as_str(), self.stored_value(value, column, span)?));
         }
         let Relation { plan, mut fields } = self.define(plan, Vec::new(), values)?;

@@ -108,7 +108,11 @@ impl Description {
                 parameter_types((0..count).map(|it| bound.signature.as_ref()?.parameters.get(&it)))
             }
             Self::Io => {
-                let target = request.write.as_ref().and_then(|write| write.target(context).ok());
+                let target = request
+                    .write
+                    .as_ref()
+                    .filter(|it| it.place().is_none())
+                    .and_then(|write| write.target(context).ok());
                 explain_io::query(&bound.plans, tables, target).map_err(|error| classify(&error))?
             }
             Self::Statistics => show_stats::query(bound).map_err(|error| classify(&error))?,

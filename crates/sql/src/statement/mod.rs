@@ -10,6 +10,7 @@ pub mod session;
 mod show;
 mod show_stats;
 mod sync_partitions;
+mod unload;
 mod upkeep;
 mod validate;
 pub(crate) mod write;

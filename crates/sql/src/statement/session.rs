@@ -108,7 +108,8 @@ pub fn is_analyze(sql: &str) -> bool {
 /// Whether the text, if it is valid, writes. It takes no time, and no stack.
 pub fn writes(sql: &str) -> bool {
     let first = first_token(sql);
-    let words = ["create", "drop", "alter", "comment", "insert", "delete", "update", "merge", "truncate", "call"];
+    let words =
+        ["create", "drop", "alter", "comment", "insert", "delete", "update", "merge", "truncate", "call", "unload"];
     words.iter().any(|word| word.eq_ignore_ascii_case(first))
 }
 

@@ -47,7 +47,13 @@ impl Write {
             WriteAction::Drop { kind: Kind::View, .. } => "DROP VIEW",
             WriteAction::Rename { kind: Kind::Table, .. } => "RENAME TABLE",
             WriteAction::Rename { kind: Kind::View, .. } => "RENAME VIEW",
+            WriteAction::Unload(_) => "UNLOAD",
         }
+    }
+
+    /// The place that it names, if it is an `UNLOAD`.
+    pub fn place(&self) -> Option<&str> {
+        matches!(self.action, WriteAction::Unload(_)).then(|| self.name.last().text.as_str())
     }
 
     /// Whether it counts rows, though there may be none.
@@ -60,7 +66,9 @@ impl Write {
         match &self.action {
             WriteAction::CreateTable(create) => matches!(create.columns, NewColumns::OfQuery { with_data: true, .. }),
             WriteAction::Execute(execution) => execution.reads_rows(),
-            action => matches!(action, WriteAction::Insert { .. } | WriteAction::ChangeRows(_)),
+            action => {
+                matches!(action, WriteAction::Insert { .. } | WriteAction::ChangeRows(_) | WriteAction::Unload(_))
+            }
         }
     }
 
@@ -76,12 +84,15 @@ impl Write {
     pub fn takes_columns(&self) -> bool {
         match &self.action {
             WriteAction::CreateTable(create) => !matches!(create.columns, NewColumns::Declared(_)),
-            action => matches!(action, WriteAction::CreateView { .. }),
+            action => matches!(action, WriteAction::CreateView { .. } | WriteAction::Unload(_)),
         }
     }
 
-    /// For a schema, the table's name is empty.
+    /// For a schema, the table's name is empty. For an `UNLOAD`, all its parts are.
     pub fn target(&self, context: &Context) -> Result<TableName> {
+        if self.place().is_some() {
+            return Ok(TableName::new("", "", ""));
+        }
         if !matches!(self.action, WriteAction::CreateSchema { .. } | WriteAction::DropSchema { .. }) {
             return resolve(&self.name, context);
         }
@@ -119,6 +130,7 @@ impl Write {
                 changes.clauses.iter().try_for_each(|it| check_rows(it.action, &it.columns))
             }
             WriteAction::Truncate => check_rows(RowAction::Delete, &[]),
+            WriteAction::Unload(_) => tables.check_write(WriteTarget::Place),
             WriteAction::Rename { to, .. } => {
                 tables.check_write(WriteTarget::Table(&name))?;
                 let to = self.new_name(to, context).map_err(|it| it.render(sql))?;
@@ -156,6 +168,9 @@ impl Write {
                 Request::ChangeRows { adds_rows: changes.has(RowAction::Insert) || changes.has(RowAction::Update) }
             }
             WriteAction::Truncate => Request::Truncate,
+            WriteAction::Unload(properties) => {
+                Request::Unload(super::unload::request(self.name.last(), &properties, columns)?)
+            }
             WriteAction::Drop { kind, if_exists } => Request::Drop { kind, if_exists },
             WriteAction::CreateTable(create) => create_table(create, columns, pinned, span)?,
             WriteAction::CreateView { if_exists, comment, runs_as_invoker, sql } => {

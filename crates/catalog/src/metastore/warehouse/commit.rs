@@ -188,7 +188,9 @@ impl<'a> Committer<'a> {
         let (members, found) = (state.schemas.get(&intent.schema), state.get(&intent.schema, &intent.name));
         let meant = |uuid: &str| found.filter(|found| found.identity.uuid == uuid);
         let replaced = match &intent.operation {
-            Operation::Nothing | Operation::RemoveOrphans(_) | Operation::External(_) => return Ok(Vec::new()),
+            Operation::Nothing | Operation::RemoveOrphans(_) | Operation::External(_) | Operation::Unload(_) => {
+                return Ok(Vec::new());
+            }
             Operation::CreateSchema if members.is_some() => return forestalled(intent.schema_exists()),
             Operation::CreateSchema => return Ok(vec![Edit::CreateSchema(intent.schema.clone())]),
             Operation::DropSchema => {

@@ -38,7 +38,7 @@ pub enum Right {
     Write,
     Update,
     Delete,
-    /// To name a place as the location of the table.
+    /// To name a place as the location of the table. In a rule for all tables, also as that of an `UNLOAD`.
     #[serde(rename = "external_location")]
     ExternalLocation,
 }
@@ -335,6 +335,12 @@ impl Rights {
     pub fn may_write_schema(&self, name: &TableName, aliases: &[Alias]) -> bool {
         let fits = |rule: &Rule, it: &TableName| rule.fits_schema(&it.catalog, &it.schema) && rule.table.fits_all();
         self.joint_verdict(name, aliases, fits).is_some_and(|verdict| verdict.allows(Right::Write))
+    }
+
+    /// Whether the first rule for all tables lets places be named. A right to declare some tables is none to write files.
+    pub fn may_unload(&self) -> bool {
+        let fits = |rule: &Rule| [&rule.catalog, &rule.schema, &rule.table].into_iter().all(Name::fits_all);
+        self.verdict(fits).is_some_and(|verdict| verdict.allows(Right::ExternalLocation))
     }
 
     pub fn shows_table(&self, name: &TableName, aliases: &[Alias]) -> bool {

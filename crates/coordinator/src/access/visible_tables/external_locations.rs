@@ -1,6 +1,6 @@
 //! The right to name a place in SQL.
 
-use holdfast_catalog::{Alias, TableDefinition, TableName, named_place};
+use holdfast_catalog::{Alias, Plan, TableDefinition, TableName, Unload, named_place};
 use holdfast_protocol::QueryError;
 
 use super::VisibleTables;
@@ -21,5 +21,19 @@ impl VisibleTables<'_> {
         let is_restricted =
             |alias: &Alias| self.rights.may_lose(Right::Read, table, &Alias { is_target: true, ..alias.clone() });
         self.node.catalogs.check_place(table, &place, &is_restricted).await
+    }
+
+    pub(super) fn check_may_unload(&self) -> Result<(), QueryError> {
+        let denied = || self.denied(format_args!("UNLOAD, which needs external_location in a rule for all tables"));
+        self.rights.may_unload().then_some(()).ok_or_else(denied)
+    }
+
+    /// A file in a table's folder may add rows to it, so the user must be able to read and write all of each table there.
+    pub(super) async fn plan_unload(&self, name: &TableName, unload: Unload) -> Result<Plan, QueryError> {
+        self.check_may_unload()?;
+        crate::node_files::learn(self.node, &mut Default::default()).await?;
+        let is_restricted =
+            |alias: &Alias| self.rights.may_lose(Right::Write, name, &Alias { is_target: true, ..alias.clone() });
+        self.node.catalogs.plan_unload(unload, &is_restricted).await
     }
 }

@@ -241,6 +241,9 @@ impl Tables for VisibleTables<'_> {
     }
 
     async fn plan_write(&self, name: &TableName, request: Request) -> Result<Box<dyn WritePlan>, QueryError> {
+        if let Request::Unload(unload) = request {
+            return Ok(Box::new(self.plan_unload(name, unload).await?));
+        }
         let least = self.node.settings.least_orphan_age_seconds;
         if matches!(request, Request::Execute(Procedure::RemoveOrphanFiles { retention }) if retention.as_secs() < least)
         {
@@ -383,6 +386,7 @@ impl Tables for VisibleTables<'_> {
 
     fn check_write(&self, target: WriteTarget) -> Result<(), QueryError> {
         let name = match target {
+            WriteTarget::Place => return self.check_may_unload(),
             WriteTarget::Schema { catalog, schema } => &TableName::new(catalog, schema, schema),
             WriteTarget::Table(name) | WriteTarget::Delete(name) => name,
             WriteTarget::Rows { table, .. } | WriteTarget::Update { table, .. } => table,
@@ -409,7 +413,7 @@ impl Tables for VisibleTables<'_> {
             {
                 Err(self.denied(format_args!("write the schema {catalog}.{schema}")))
             }
-            WriteTarget::Schema { .. } => Ok(()),
+            WriteTarget::Schema { .. } | WriteTarget::Place => Ok(()),
             // Under another name the table would be under other rules.
             WriteTarget::Table(name) => {
                 let is_all_theirs =

@@ -7,7 +7,7 @@ use super::{Ident, Name, ProcedureArgument, TypeName};
 /// The query that it has, if any, is kept beside it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Write {
-    /// Of a schema, a table or a view.
+    /// Of a schema, a table or a view. For an `UNLOAD`, its only part is the place.
     pub name: Name,
     pub action: WriteAction,
 }
@@ -50,6 +50,8 @@ pub enum WriteAction {
         if_exists: bool,
         to: Name,
     },
+    /// With the properties of its `WITH`.
+    Unload(Vec<(Ident, Option<Property>)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -8,7 +8,7 @@ use crate::syntax::{Result, SqlError, limits};
 
 impl Parser<'_> {
     pub(super) fn statement(&mut self) -> Result<Statement> {
-        if matches!(self.key(0), "create" | "drop" | "alter" | "insert" | "truncate") {
+        if matches!(self.key(0), "create" | "drop" | "alter" | "insert" | "truncate" | "unload") {
             return self.write();
         }
         if matches!(self.key(0), "delete" | "update" | "merge") {
@@ -68,11 +68,11 @@ impl Parser<'_> {
 
     pub(super) fn refuse_writing(&self) -> Result<()> {
         match self.key(0) {
-            what @ ("create" | "drop" | "alter" | "insert" | "delete" | "update" | "merge" | "truncate") => {
+            what @ ("create" | "drop" | "alter" | "insert" | "delete" | "update" | "merge" | "truncate" | "unload") => {
                 Err(SqlError::not_supported(self.span(), format!("{} within a query", what.to_ascii_uppercase())))
             }
             what @ ("comment" | "refresh" | "call" | "grant" | "revoke" | "deny" | "copy" | "attach" | "install"
-            | "load" | "unload" | "vacuum" | "lock" | "pragma") => {
+            | "load" | "vacuum" | "lock" | "pragma") => {
                 Err(SqlError::not_supported(self.span(), what.to_ascii_uppercase()))
             }
             _ => Ok(()),

@@ -1,4 +1,4 @@
-//! `CREATE`, `INSERT`, `TRUNCATE`, `DROP` and `ALTER`.
+//! `CREATE`, `INSERT`, `TRUNCATE`, `DROP`, `ALTER` and `UNLOAD`.
 
 use holdfast_connector::{IfExists, Kind as RelationKind, Property};
 
@@ -16,6 +16,7 @@ impl Parser<'_> {
         let kind = self.choose(&[("table", RelationKind::Table), ("view", RelationKind::View)]);
         let (name, action, query) = match (verb, kind) {
             ("insert", None) => self.insert()?,
+            ("unload", None) => self.unload()?,
             ("truncate", None | Some(RelationKind::Table)) => (self.name()?, WriteAction::Truncate, None),
             ("create", Some(RelationKind::Table)) => self.create_table(or_replace)?,
             ("create", Some(RelationKind::View)) => self.create_view(or_replace)?,
@@ -69,6 +70,16 @@ impl Parser<'_> {
         let has_columns = self.at("(") && matches!(self.key(2), "," | ")") && self.key(1) != "(";
         let columns = if has_columns { self.idents()? } else { Vec::new() };
         Ok((name, WriteAction::Insert { columns }, Some(self.root_query()?)))
+    }
+
+    fn unload(&mut self) -> Result<(Name, WriteAction, Option<Box<Query>>)> {
+        let query = self.bracketed(Self::root_query)?;
+        self.expect("to")?;
+        let (span, text) = (self.span(), self.string()?);
+        let place = Ident { name: text.clone(), text, quoted: true, span };
+        self.expect("with")?;
+        let properties = self.bracketed(|p| p.list(Self::property))?;
+        Ok((Name(vec![place]), WriteAction::Unload(properties), Some(query)))
     }
 
     fn if_exists(&mut self, or_replace: bool) -> Result<IfExists> {

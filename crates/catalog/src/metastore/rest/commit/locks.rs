@@ -50,7 +50,7 @@ pub async fn needed(catalog: &RestCatalog, intent: &Intent) -> Result<Vec<Lock>>
             vec![lock(home, "changes"), on_version("replacements")]
         }
         _ if !is_seaweed => Vec::new(),
-        Operation::Nothing | Operation::RemoveOrphans(_) | Operation::External(_) => Vec::new(),
+        Operation::Nothing | Operation::RemoveOrphans(_) | Operation::External(_) | Operation::Unload(_) => Vec::new(),
         Operation::Write(write) if !matches!(write.base, Base::New(_)) => vec![lock(home, "commits")],
         Operation::Write(_) | Operation::PutView { .. } | Operation::CommentOnView { .. } | Operation::Drop(_) => {
             vec![alone, among_names]

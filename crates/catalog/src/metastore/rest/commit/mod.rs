@@ -120,7 +120,7 @@ async fn drive(
 fn statement(catalog: &RestCatalog, intent: &Intent) -> Result<Statement> {
     let digest = |comment: &str| xxh3_64(comment.as_bytes());
     let change = match &intent.operation {
-        Operation::Nothing | Operation::RemoveOrphans(_) | Operation::External(_) => {
+        Operation::Nothing | Operation::RemoveOrphans(_) | Operation::External(_) | Operation::Unload(_) => {
             return Err(internal("a statement that changes no catalog has no commit"));
         }
         Operation::CreateSchema => Change::CreateSchema,
