@@ -154,6 +154,7 @@ def test_it_never_writes_among_files(exports):
     assert exports.failure(unload("SELECT 1", place)).startswith("ALREADY_EXISTS")
     assert "is no folder" in exports.failure(unload("SELECT 1", theirs))
     assert data_files(place) == [theirs] and theirs.read_text() == "x"
+    assert "stages its files" in exports.failure(unload("SELECT 1", place / f"_holdfast-{place.name}"))
     theirs.unlink()
     exports.rows(unload("SELECT 1", f"{place}/"))
     assert exports.failure(unload("SELECT 2", place)).startswith("ALREADY_EXISTS")

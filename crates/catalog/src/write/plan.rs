@@ -186,10 +186,9 @@ impl Planner<'_> {
         match (request, found) {
             (Request::CreateSchema { .. }, _) => match self.metastore.has_lasting_schema(&intent.schema).await? {
                 true => forestalled(intent.schema_exists()),
-                false => {
-                    check_new_name(&intent.schema)?;
-                    self.metastore.check_name(&intent.schema, "").map(|()| Operation::CreateSchema)
-                }
+                false => check_new_name(&intent.schema)
+                    .and_then(|()| self.metastore.check_name(&intent.schema, ""))
+                    .map(|()| Operation::CreateSchema),
             },
             (Request::DropSchema { .. }, _) => match self.metastore.has_schema(&intent.schema).await? {
                 true => self.metastore.check_safe_to_rename_or_drop().await.map(|()| Operation::DropSchema),

@@ -40,7 +40,8 @@ impl Walk<'_> {
                 let bytes = self.guess_bytes(root, &fragment);
                 let tasks = || self.tasks(&fragment.partitioning, &fragment.whole, &[]).0.len() as u64;
                 let is_plenty = self.has_known_rows(root) && self.sizing.fills_a_file(bytes / tasks());
-                if fragment.is_single() || (keys.is_empty() && is_plenty) {
+                let keeps_order = spec.unload.is_some() && fragment.is_ordered();
+                if fragment.is_single() || keeps_order || (keys.is_empty() && is_plenty) {
                     return Ok(fragment);
                 }
                 let partitions = if keys.is_empty() { 1 } else { self.sizing.partitions(bytes) };

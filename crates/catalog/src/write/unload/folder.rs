@@ -11,6 +11,7 @@ use holdfast_protocol::{ErrorCode, QueryError, keys};
 use holdfast_store::{Address, UnfinishedUploads, Volume};
 use holdfast_tables::error::{Result, from_listing, from_store, internal};
 use holdfast_tables::storage::{Storage, parse_address};
+use object_store::path::Path;
 use object_store::{Error, ObjectMeta, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
@@ -43,11 +44,8 @@ impl Export {
     /// Staged files do not count, since a statement that has failed may have left some for the collector.
     pub(super) async fn check_empty(&self, storage: &Storage) -> Result<()> {
         let folder = parse_address(&self.place)?;
-        let is_staging = |name: &str| name.strip_prefix(STAGING).is_some_and(keys::names_a_table);
         // A bucket may have an empty object in the folder's own name.
-        let counts = |file: ObjectMeta| {
-            ready(file.location != folder.path && !file.location.parts().any(|part| is_staging(part.as_ref())))
-        };
+        let counts = |file: ObjectMeta| ready(file.location != folder.path && !is_staged(&file.location));
         let listing = storage.store(&folder).await?.list(Some(&folder.path));
         if listing.try_any(counts).await.map_err(|error| from_listing(&folder, error))? {
             let message = format!("{} has files already; UNLOAD writes only to a new or an empty folder", self.place);
@@ -132,6 +130,11 @@ impl Export {
         }
         Garbage::unpublished(objects).delete(storage).await.map(drop)
     }
+}
+
+/// Whether it lies within any statement's folder of staged files.
+pub(super) fn is_staged(path: &Path) -> bool {
+    path.parts().any(|part| part.as_ref().strip_prefix(STAGING).is_some_and(keys::names_a_table))
 }
 
 fn removed(what: &Address, outcome: std::io::Result<()>) -> Result<()> {

@@ -49,6 +49,9 @@ impl Catalogs {
             return Err(invalid("the place of an UNLOAD must not have two slashes in a row"));
         }
         self.check_may_name(&nameless, &folder, matters).await?;
+        if folder::is_staged(&folder.path) {
+            return Err(invalid(format!("{folder} is where an UNLOAD stages its files")));
+        }
         let (catalogs, own) = (self.clone(), folder.clone());
         let look = move || {
             let has_file_in_way =
