@@ -172,6 +172,21 @@ def test_a_join_does_not_multiply_another_viewers_rows(start, write_table):
     assert viewers.stats("bob", sql)["reused_bytes"] == 0
 
 
+def test_a_lookup_in_iceberg_is_shared_although_its_count_of_keys_is_rough(start):
+    viewers = start(FILTERED)
+    viewers.root.query("CREATE TABLE w.default.fees AS SELECT DISTINCT id AS fee FROM sales WHERE id < 200 ORDER BY 1")
+    sql = "SELECT owner, max(fee) FROM sales JOIN w.default.fees ON cents = fee GROUP BY 1"
+
+    def is_reused(user: str) -> bool:
+        result = viewers.clients[user].query(f"{sql} LIMIT {next(limits)}")
+        assert result.rows == [(user, 99)]
+        return viewers.root.wait_ended(result.id)["stats"]["reused_bytes"] > 0
+
+    limits = itertools.count(1000)
+    wait_until(lambda: is_reused("ann"), "partial results")
+    assert is_reused("bob")
+
+
 def test_others_rows_do_not_count_towards_a_limit(start, tmp_path, write_table):
     write_table("theirs", f"FROM ({SALES}) WHERE owner <> 'ann'", row_group_rows=30_000)
     (limits := tmp_path / "limits.toml").write_text('[[user]]\nname = "ann"\nquery_max_scan_physical_bytes = "1kB"')

@@ -8,4 +8,4 @@ Others' rows also made a query pass its limit on bytes scanned, and through a jo
 
 **Fix.** See [the journal](../reuse-beneath-filters.md#sharing-among-viewers).
 
-**Test.** `tests/test_reuse_for_viewers.py::test_no_scan_fails_on_another_viewers_value`, and the three tests after it.
+**Test.** `tests/test_reuse_for_viewers.py::test_no_scan_fails_on_another_viewers_value`, and the tests after it.

@@ -36,8 +36,8 @@ use crate::plan::{ColumnIds, build};
 /// Each viewer fetches and merges the groups of all. With more than this, a partial result of its own is cheaper.
 const MOST_GROUPS: f64 = 32_000.;
 
-/// A lookup by a unique key has one, but the count of keys is a guess.
-const MOST_PARTNERS: f64 = 1.5;
+/// A lookup by a unique key has one. But Iceberg's count of keys is guessed from sizes, and can be six times too low.
+const MOST_PARTNERS: f64 = 16.;
 
 /// A query whose row filter comes after an aggregate.
 pub struct LateFilter {
@@ -217,7 +217,7 @@ fn unfiltered(
     }
 }
 
-/// Whether rows of its right side seem to have several partners. Those of other viewers might then have thousands.
+/// Whether rows of its right side seem to have many partners. Those of other viewers might then have thousands.
 fn multiplies_rows(join: &Join) -> bool {
     let left = Estimate::of(&join.left);
     let keys = join.on.iter().map(|(key, _)| left.values(key, join.left.schema()).distinct);
