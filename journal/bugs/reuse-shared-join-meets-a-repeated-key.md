@@ -8,4 +8,4 @@ No answer is wrong. Further tries become rare, and the other queries keep to the
 
 **Fix.** None yet. To aggregate before the join is sure, but [makes too many groups](../reuse-beneath-filters.md#sharing-among-viewers). Any limit on CPU time keeps a query to its own rows.
 
-**Test.** None, since it shows only as time.
+**Test.** `tests/known_issues/test_reuse.py::test_one_repeated_key_does_not_multiply_another_viewers_rows`
