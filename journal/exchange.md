@@ -42,6 +42,17 @@ The simulator is gloomier than the real 64 workers, which took 53 s for wide: fo
 
 So on 64 workers hardly any rule about restores matters. Most are there so that a query ends at all when workers last a minute.
 
+## A second round, by the scenarios
+61 rules were switched off one by one, with one seed of each of about 215 scenarios. 38 broke a scenario. Among them are the congestion control and both gathering saves and sharing restores:
+without any one of those, a query under heavy churn never ends. So the exchange and the health record do not replace them.
+
+| broke no scenario | |
+|---|---|
+| Restores that begin early by their bytes and rate | **Deleted.** Without it and the next, long on 16 takes 285 s in place of 286; wide on 16, 70.8 in place of 70.1. |
+| A second restore beside a late one | We deleted it, and took that back: seed 716 of `--mix coinciding` then failed a query whose restore had hung since a short outage. |
+| The window of restores, their pause after a refusal, readers that go to the store meanwhile or leave a silent holder early, urgent bundles, the rest between requests to a merger, and placing by links | Kept. They save requests or round trips, or were made for what real machines showed. |
+| Searching the store after a death or a late takeover, insuring choices, long tasks beside a stall, and others of that kind | Kept. Scenarios are not what tests them, and the seeds were not run without them. |
+
 ## What changed
 | change | before | after |
 |---|---|---|

@@ -82,24 +82,13 @@ impl Worker {
 
     pub(super) fn advance_drain(&mut self) {
         let Some(drain) = self.drain.filter(|drain| !drain.over) else { return };
-        self.hand_off(drain);
+        let now = self.now;
+        self.hand_back_all(Event::HandedOff, |_, _, job| !drain.has_time_for(now, job));
         let is_done = self.now - drain.noticed >= SHORTEST_DRAIN && self.queries.values().all(has_no_use_for_us);
         if is_done || self.now + GOODBYE_LEAD >= drain.deadline {
             self.drain = Some(Drain { over: true, ..drain });
             self.coordinators().into_iter().for_each(|coordinator| self.send(coordinator, ToCoordinator::Goodbye));
             self.actions.push(Action::Exit);
-        }
-    }
-
-    fn hand_off(&mut self, drain: Drain) {
-        let jobs = self.queries.iter().flat_map(|(query, it)| it.jobs.iter().map(move |(&id, job)| (query, id, job)));
-        let late: Vec<_> = jobs
-            .filter(|(.., job)| !drain.has_time_for(self.now, job))
-            .map(|(query, id, _)| (query.clone(), id))
-            .collect();
-        for (query, attempt) in late {
-            self.counters.count(Event::HandedOff);
-            self.hand_back(&query, attempt);
         }
     }
 }

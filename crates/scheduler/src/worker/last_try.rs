@@ -23,12 +23,8 @@ impl Worker {
     /// Hands back the attempts that hold memory and wait, as this last try starts. Other last tries stay unless they come
     /// after it in its query, or two could hand each other back for ever.
     pub(super) fn make_way_for(&mut self, query: &QueryId, last_try: AttemptId) {
-        let jobs = self.queries.iter().flat_map(|(of, it)| it.jobs.iter().map(move |(&id, job)| (of, id, job)));
-        let in_the_way =
-            jobs.filter(|&(of, id, job)| job.is_idle() && (!job.is_last_try || (of == query && id > last_try)));
-        for (of, id) in Vec::from_iter(in_the_way.map(|(of, id, _)| (of.clone(), id))) {
-            self.counters.count(Event::BlockedAttemptShed);
-            self.hand_back(&of, id);
-        }
+        self.hand_back_all(Event::BlockedAttemptShed, |of, id, job| {
+            job.is_idle() && (!job.is_last_try || (of == query && id > last_try))
+        });
     }
 }

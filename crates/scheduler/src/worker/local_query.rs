@@ -87,6 +87,26 @@ pub(super) struct Held {
     pub doomed: bool,
 }
 
+impl Held {
+    /// For an output that the store has, so that what would decide when to save it does not matter.
+    pub fn saved(output: Output, now: Time) -> Self {
+        Self {
+            output,
+            findable: true,
+            since: now,
+            durability: Durability::default(),
+            depth: 0,
+            breadth: 0,
+            is_volatile: false,
+            requested: false,
+            awaits_eviction: false,
+            was_saved: false,
+            not_before: now,
+            doomed: false,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct LocalQuery {
     pub owner: NodeId,

@@ -29,13 +29,13 @@ use holdfast_protocol::{AttemptId, Failure, Miss, NodeId, QueryId, StageId, ToCo
 pub use self::action::Action;
 use self::drain::Drain;
 use self::links::Link;
-use self::local_query::LocalQuery;
+use self::local_query::{Job, LocalQuery};
 pub use self::orphans::ASK_AFTER;
 use self::places::Queue;
 pub use self::restoring::RestoreFailure;
 use self::saving::Saver;
 pub use self::settings::Settings;
-use crate::{Counters, Time};
+use crate::{Counters, Event, Time};
 
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
@@ -208,11 +208,15 @@ impl Worker {
 
     /// Panics if the worker's records contradict each other. It is for the simulator.
     pub fn check_invariants(&self) {
-        let queued = self.queries.values().flat_map(|local| local.jobs.values()).filter(|job| job.started.is_none());
+        let queued = self.jobs().filter(|(.., job)| job.started.is_none());
         assert_eq!(queued.count(), self.queue.len(), "the queue is miscounted");
         for (query, local) in &self.queries {
             assert!(local.jobs.keys().all(|id| !local.outputs.contains_key(id)), "{query} runs what it holds");
         }
+    }
+
+    fn jobs(&self) -> impl Iterator<Item = (&QueryId, AttemptId, &Job)> + Clone {
+        self.queries.iter().flat_map(|(query, it)| it.jobs.iter().map(move |(&id, job)| (query, id, job)))
     }
 
     fn set_time(&mut self, now: Time) {
@@ -229,6 +233,15 @@ impl Worker {
     fn hand_back(&mut self, query: &QueryId, attempt: AttemptId) {
         self.discard(query, attempt);
         self.report(query, |query| ToCoordinator::Failed { query, attempt, failure: Failure::Returned });
+    }
+
+    /// Hands back the attempts that `pick` chooses, and counts each as that event.
+    fn hand_back_all(&mut self, event: Event, pick: impl Fn(&QueryId, AttemptId, &Job) -> bool) {
+        let picked = self.jobs().filter(|&(query, id, job)| pick(query, id, job));
+        for (query, id) in Vec::from_iter(picked.map(|(query, id, _)| (query.clone(), id))) {
+            self.counters.count(event);
+            self.hand_back(&query, id);
+        }
     }
 
     fn discard(&mut self, query: &QueryId, attempt: AttemptId) {

@@ -55,12 +55,8 @@ impl Worker {
 
     fn stop_abandoned_attempts(&mut self) {
         let is_late = |local: &LocalQuery| local.deadline.is_some_and(|deadline| deadline <= self.now);
-        for query in self.select(|local| is_late(local) || self.is_orphan_for(local, STOP_AFTER)) {
-            for attempt in self.queries[&query].jobs.keys().copied().collect::<Vec<_>>() {
-                self.counters.count(Event::AbandonedAttemptStopped);
-                self.hand_back(&query, attempt);
-            }
-        }
+        let abandoned = self.select(|local| is_late(local) || self.is_orphan_for(local, STOP_AFTER));
+        self.hand_back_all(Event::AbandonedAttemptStopped, |query, _, _| abandoned.binary_search(query).is_ok());
     }
 
     fn is_orphan_for(&self, local: &LocalQuery, at_least: Duration) -> bool {

@@ -53,8 +53,7 @@ impl Worker {
     }
 
     fn next_to_shed(&self, limit_bytes: u64) -> Option<(QueryId, AttemptId)> {
-        let all = self.queries.iter().flat_map(|(query, it)| it.jobs.iter().map(move |(&id, job)| (query, id, job)));
-        let parked = all.filter(|(.., job)| job.parked);
+        let parked = self.jobs().filter(|(.., job)| job.parked);
         let mut by_user = BTreeMap::<_, u64>::new();
         parked.clone().for_each(|(.., job)| *by_user.entry(job.priority.user).or_default() += job.held_bytes);
         let is_alone = || self.queries.values().filter(|local| !local.jobs.is_empty()).count() == 1;

@@ -234,8 +234,7 @@ impl Worker {
     }
 
     fn active_jobs(&self, lane: Lane) -> impl Iterator<Item = (&QueryId, AttemptId, &Job)> {
-        let all = self.queries.iter().flat_map(|(query, it)| it.jobs.iter().map(move |(&id, job)| (query, id, job)));
-        all.filter(move |(.., job)| job.has_place() && job.priority.lane == lane)
+        self.jobs().filter(move |(.., job)| job.has_place() && job.priority.lane == lane)
     }
 
     fn holders(&self, lane: Lane) -> Holders {

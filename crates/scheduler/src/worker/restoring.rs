@@ -1,6 +1,6 @@
 //! Downloading an output that another worker saved, in order to serve it instead of that worker.
 
-use holdfast_protocol::{AttemptId, Durability, Output, QueryId, Save, ToCoordinator};
+use holdfast_protocol::{AttemptId, Output, QueryId, Save, ToCoordinator};
 
 use super::local_query::Held;
 use super::{Action, Worker};
@@ -39,22 +39,7 @@ impl Worker {
         self.set_time(now);
         let Some(local) = self.queries.get_mut(query) else { return };
         let Some(output) = local.restoring.remove(&id) else { return };
-        // It is saved, so what would decide when to save it does not matter.
-        let held = Held {
-            output,
-            findable: true,
-            since: now,
-            durability: Durability::default(),
-            depth: 0,
-            breadth: 0,
-            is_volatile: false,
-            requested: false,
-            awaits_eviction: false,
-            was_saved: false,
-            not_before: now,
-            doomed: false,
-        };
-        local.outputs.insert(id, held);
+        local.outputs.insert(id, Held::saved(output, now));
         self.report(query, |query| ToCoordinator::Restored { query, output: id });
     }
 

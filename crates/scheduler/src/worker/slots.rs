@@ -105,20 +105,8 @@ impl Worker {
         output.metrics.queued_us = job.queued_us(now);
         let (since, Job { durability, depth, breadth, is_volatile, .. }) = (job.started.unwrap_or(now), job);
         let findable = output.saved && output.pages.is_none();
-        let held = Held {
-            output: output.clone(),
-            findable,
-            since,
-            durability,
-            depth,
-            breadth,
-            is_volatile,
-            requested: false,
-            awaits_eviction: false,
-            was_saved: false,
-            not_before: now,
-            doomed: false,
-        };
+        let held =
+            Held { findable, since, durability, depth, breadth, is_volatile, ..Held::saved(output.clone(), now) };
         self.saver.note_output(&held, self.drain.is_some(), &self.settings);
         self.queries.get_mut(query).expect("it had a job").outputs.insert(output.id, held);
         self.report(query, |query| ToCoordinator::Finished { query, output: Box::new(output) });

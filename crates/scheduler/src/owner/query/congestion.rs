@@ -9,36 +9,37 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_protocol::{AttemptId, NodeId, StageId, TaskMetrics};
+use holdfast_protocol::{AttemptId, NodeId, StageId};
 
-use super::Query;
-use super::attempts::Running;
-use crate::owner::Shared;
+use super::attempts::{Attempts, Running};
+use super::graph::Graph;
+use crate::owner::fleet::Fleet;
 
 /// Fewer attempts in a row are lost, or finish, by chance.
 const LEAST_STREAK: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
-pub(super) enum State {
+enum State {
     Flowing { lost_in_a_row: usize },
     Congested { finished_in_a_row: usize },
 }
 
 /// A stage without an entry is flowing, and has lost no attempt since the last one finished.
-pub(super) type Congestion = BTreeMap<StageId, State>;
+#[derive(Debug, Default)]
+pub(super) struct Congestion(BTreeMap<StageId, State>);
 
-impl Query {
+impl Congestion {
     /// The attempt is about to go with its worker.
-    pub(super) fn note_lost_reader(&mut self, id: AttemptId) {
+    pub fn note_loss(&mut self, graph: &Graph, attempts: &Attempts, id: AttemptId) {
         let stage = id.task.stage;
-        if !self.attempts.get(id).is_some_and(|it| has_mostly_fetched(it.metrics)) {
+        if !attempts.get(id).is_some_and(|it| it.metrics.run_us - it.metrics.peer_wait_us() < it.metrics.run_us / 2) {
             return;
         }
-        let state = self.congestion.entry(stage).or_insert(State::Flowing { lost_in_a_row: 0 });
+        let state = self.0.entry(stage).or_insert(State::Flowing { lost_in_a_row: 0 });
         let is_too_many = |lost| {
             lost >= LEAST_STREAK
-                && self.graph.inputs(stage).any(|it| it.exchange.restores() && it.exchange.demand.loses_readers)
-                && lost >= self.attempts.iter().filter(|(id, _)| id.task.stage == stage).count()
+                && graph.inputs(stage).any(|it| it.exchange.restores() && it.exchange.demand.loses_readers)
+                && lost >= attempts.of_stage(stage).count()
         };
         *state = match *state {
             State::Flowing { lost_in_a_row: lost } if !is_too_many(lost + 1) => {
@@ -48,40 +49,33 @@ impl Query {
         };
     }
 
-    pub(super) fn note_finished_reader(&mut self, stage: StageId) {
-        match self.congestion.get_mut(&stage) {
+    pub fn note_success(&mut self, stage: StageId) {
+        match self.0.get_mut(&stage) {
             Some(State::Congested { finished_in_a_row: finished }) if *finished + 1 < LEAST_STREAK => *finished += 1,
-            _ => drop(self.congestion.remove(&stage)),
+            _ => drop(self.0.remove(&stage)),
         }
     }
 
-    /// If this stage is congested, returns the workers that run it or an earlier one that is. A later one may be waiting for it.
-    pub(super) fn congested_readers_of(&self, shared: &Shared, stage: StageId) -> BTreeSet<NodeId> {
-        let is_congested = matches!(self.congestion.get(&stage), Some(State::Congested { .. }));
-        let readers = self.congested_readers(shared).filter(|(id, _)| is_congested && id.task.stage <= stage);
-        readers.map(|(_, it)| it.worker).collect()
+    /// Returns the workers that may get no task of this stage, or `None` if no worker may. If it is congested, those are the ones
+    /// that run it or an earlier stage that is. A later one may be waiting for it.
+    pub fn reserved_from(&self, fleet: &Fleet, attempts: &Attempts, stage: StageId) -> Option<BTreeSet<NodeId>> {
+        let readers = self.readers(fleet, attempts).filter(|(id, _)| self.has(stage) && id.task.stage <= stage);
+        let workers = BTreeSet::from_iter(readers.map(|(_, it)| it.worker));
+        (workers.len() < (fleet.placement.workers() / 2).max(1)).then_some(workers)
     }
 
     /// Returns the workers that should start no restore. A reader that is blocked has no use for its link.
-    pub(super) fn reserved_links(&self, shared: &Shared) -> BTreeSet<NodeId> {
-        self.congested_readers(shared).filter(|(_, it)| it.blocked_since.is_none()).map(|(_, it)| it.worker).collect()
+    pub fn reserved_links(&self, fleet: &Fleet, attempts: &Attempts) -> BTreeSet<NodeId> {
+        self.readers(fleet, attempts).filter(|(_, it)| it.blocked_since.is_none()).map(|(_, it)| it.worker).collect()
+    }
+
+    fn has(&self, stage: StageId) -> bool {
+        matches!(self.0.get(&stage), Some(State::Congested { .. }))
     }
 
     /// Leaves out the attempts that may never end, or not before another has been launched.
-    fn congested_readers(&self, shared: &Shared) -> impl Iterator<Item = (AttemptId, &Running)> {
-        let is_congested = |stage: &StageId| matches!(self.congestion.get(stage), Some(State::Congested { .. }));
-        let attempts = self.congestion.keys().any(is_congested).then(|| self.attempts.iter());
-        attempts.into_iter().flatten().filter(move |(id, it)| {
-            is_congested(&id.task.stage) && !it.paused && !it.straggler && shared.fleet.is_active(it.worker)
-        })
+    fn readers<'a>(&self, fleet: &Fleet, attempts: &'a Attempts) -> impl Iterator<Item = (AttemptId, &'a Running)> {
+        let all = self.0.keys().filter(|&&stage| self.has(stage)).flat_map(|&stage| attempts.of_stage(stage));
+        all.filter(|(_, it)| !it.paused && !it.straggler && fleet.is_active(it.worker))
     }
-}
-
-/// Returns how many workers may run a congested stage.
-pub(super) fn most_readers(shared: &Shared) -> usize {
-    (shared.fleet.placement.workers() / 2).max(1)
-}
-
-fn has_mostly_fetched(metrics: TaskMetrics) -> bool {
-    metrics.run_us - metrics.peer_wait_us() < metrics.run_us / 2
 }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, Durability, Lane, Launch, NodeId, Optimization, Piece, Saving, StageId, TaskId};
 
-use super::congestion::most_readers;
 use super::graph::{StageState, UnderWay};
 use super::placing::Placing;
 use super::speculation::{Cutting, Decision, View};
@@ -79,10 +78,9 @@ impl Query {
                 return true;
             }
         }
-        let reserved = self.congested_readers_of(shared, stage.id());
-        if reserved.len() >= most_readers(shared) {
+        let Some(reserved) = self.congestion.reserved_from(&shared.fleet, &self.attempts, stage.id()) else {
             return false;
-        }
+        };
         let (zone, lane, is_early) = (self.zoning.of(stage), self.lane(), overlap::is_early(&self.graph, stage.id()));
         for (worker, scans) in self.homes.take_forecasts(&shared.fleet.placement, zone) {
             self.orders.read_ahead(&mut shared.fleet, worker, self.acceptance.context.clone(), scans);

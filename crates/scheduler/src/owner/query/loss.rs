@@ -141,7 +141,7 @@ impl Query {
 
     pub(super) fn lose_attempt(&mut self, shared: &mut Shared, id: AttemptId) {
         shared.counters.count(Event::AttemptLost);
-        self.note_lost_reader(id);
+        self.congestion.note_loss(&self.graph, &self.attempts, id);
         self.write_off(shared, id, AttemptEnd::Lost);
         if self.attempts.of(id.task).next().is_none() {
             self.graph[id.task.stage].note_lost_attempt(id.task.index);

@@ -197,7 +197,7 @@ impl Query {
         if self.reprieve.take_if(|it| it.attempt.task == task).is_some() && self.phase != Phase::Ending {
             self.writer.push(Entry::Acquitted);
         }
-        self.note_finished_reader(task.stage);
+        self.congestion.note_success(task.stage);
         if !is_rebuild {
             self.poison.note_progress();
         }
@@ -248,7 +248,7 @@ impl Query {
         let returned = failure == Failure::Returned;
         shared.counters.count(if returned { Event::AttemptReturned } else { Event::AttemptFailed });
         if returned && shared.fleet.is_draining(worker) {
-            self.note_lost_reader(id);
+            self.congestion.note_loss(&self.graph, &self.attempts, id);
             self.graph[id.task.stage].note_lost_attempt(id.task.index);
         }
         if returned {

@@ -19,12 +19,8 @@ use crate::owner::Shared;
 use crate::owner::placement::ZoneId;
 use crate::{Time, hash};
 
-/// Restores begin this part of a worker's expected life before the readers do,
+/// Restores begin this part of a worker's expected life before the readers do.
 const LEAD_PARTS_OF_LIFE: u32 = 4;
-/// or earlier, by this many times what they are expected to take.
-const LEAD_TIMES_DURATION: f64 = 1.5;
-/// Until a restore has been timed, each worker is expected to download at this rate.
-const FIRST_BYTES_PER_S: f64 = 25e6;
 /// A worker gets no more of a stage once it holds this many times its share. A lower limit would leave few to download.
 const MOST_SHARES: f64 = 1.4;
 /// So many workers are compared for each restore.
@@ -55,8 +51,6 @@ pub(super) struct View<'a> {
 pub(super) struct Restorer {
     /// What each worker may have under way. `None` until a restore has ended.
     window_bytes: Option<u64>,
-    /// The rate of all the query's restores together, while there are any.
-    bytes_per_s: Option<f64>,
     /// When a restore last failed on each worker, and when the store last refused it one.
     last_failures: BTreeMap<NodeId, Time>,
     last_refusals: BTreeMap<NodeId, Time>,
@@ -159,11 +153,8 @@ impl Restorer {
                 before_us += task_us * u64::from(stage.need().missing());
             }
         }
-        let placement = &shared.fleet.placement;
-        let wait = Duration::from_micros(before_us) / placement.slots().max(1);
-        let bytes: u64 = stages.iter().map(|stage| stage.exchange.bytes_to_restore()).sum();
-        let takes_s = bytes as f64 / self.bytes_per_s.unwrap_or(FIRST_BYTES_PER_S * placement.workers().max(1) as f64);
-        wait.as_secs_f64() <= takes_s * LEAD_TIMES_DURATION || wait <= shared.losses.worker_life() / LEAD_PARTS_OF_LIFE
+        let wait = Duration::from_micros(before_us) / shared.fleet.placement.slots().max(1);
+        wait <= shared.losses.worker_life() / LEAD_PARTS_OF_LIFE
     }
 
     /// Takes a restore that has succeeded off the books, and has the window follow the time that it took.
@@ -184,9 +175,6 @@ impl Restorer {
             false if 2 * own >= window => window + step,
             false => window,
         });
-        // Little's law.
-        let rate = in_flight as f64 / took.as_secs_f64();
-        self.bytes_per_s = Some(self.bytes_per_s.map_or(rate, |before| before + (rate - before) * weight));
     }
 
     pub fn note_refusal(&mut self, now: Time, worker: NodeId) {

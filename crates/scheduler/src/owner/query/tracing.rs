@@ -125,7 +125,7 @@ impl Query {
 
     /// `is_review` also has the restores that are late raced, which takes a pass over all that are under way.
     pub(super) fn start_restores(&mut self, shared: &mut Shared, is_review: bool) {
-        let reserved = self.reserved_links(shared);
+        let reserved = self.congestion.reserved_links(&shared.fleet, &self.attempts);
         let view =
             restores::View { attempts: &self.attempts, postponed: &self.postponed, zone: self.zoning.home(), reserved };
         self.restorer.start(shared, &mut self.graph, &view, &mut self.orders);

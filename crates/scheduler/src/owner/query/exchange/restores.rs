@@ -70,8 +70,6 @@ pub(super) struct Restores {
     direct_reads: u64,
     /// The next is the last.
     queue: Vec<(RestorePriority, Save)>,
-    /// The cost of the queue when it was made.
-    queued_bytes: u64,
     /// By output and worker. One that is late has a second beside it.
     under_way: BTreeMap<(AttemptId, NodeId), Restore>,
     loads: BTreeMap<NodeId, Load>,
@@ -101,8 +99,8 @@ impl Exchange {
         self.restores.direct_reads = outputs * u64::from(readers_per_output);
         let is_on = readers_per_output >= for_readers || (is_wanted && self.has_costly_direct_reads(outputs, bytes));
         let has_changed = std::mem::replace(&mut self.restores.is_on, is_on) != is_on;
-        let Restores { queue, queued_bytes, under_way, held_bytes, .. } = &mut self.restores;
-        (*queue, *queued_bytes, *held_bytes) = Default::default();
+        let Restores { queue, under_way, held_bytes, .. } = &mut self.restores;
+        (*queue, *held_bytes) = Default::default();
         let mut next_try = None;
         for winner in self.tasks.iter_mut().flat_map(TaskState::winners_mut).take_while(|_| is_on || has_changed) {
             let is_left = winner.is_left_to_store(fleet);
@@ -121,7 +119,6 @@ impl Exchange {
                 None => winner.unserved_since.map_or(RestorePriority::Leaving, RestorePriority::Unserved),
             };
             queue.push((priority, Save { id: winner.id(), bundled: winner.output.bundled }));
-            *queued_bytes += winner.output.stored_bytes;
         }
         // Neighbours in a bundle come one after the other, since they can share a request.
         queue.sort_by_key(|&(priority, save)| Reverse((priority, save.bundled.map(|it| (it.bundle, it.start)))));
@@ -248,10 +245,6 @@ impl Exchange {
 
     pub fn restores_under_way(&self) -> Load {
         self.restores.total
-    }
-
-    pub fn bytes_to_restore(&self) -> u64 {
-        self.restores.queued_bytes
     }
 
     /// What the worker holds or is restoring. It is known only while outputs wait for restores.
