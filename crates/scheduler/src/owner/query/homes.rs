@@ -5,7 +5,7 @@
 //! have their share. Every coordinator finds the same homes for the same cut of a table, with no memory of earlier queries.
 //! Within one query, data that has gone to another worker has its home there from then on.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_protocol::{Forecast, NodeId, StageId};
 
@@ -41,6 +41,8 @@ pub(super) struct StageHomes {
     by_task: Vec<Option<NodeId>>,
     /// Each worker's tasks that have never been launched, in order. None is empty.
     queues: BTreeMap<NodeId, VecDeque<u32>>,
+    /// The length of each queue. The longest is asked for with each launch.
+    lengths: BTreeSet<(usize, NodeId)>,
 }
 
 impl Homes {
@@ -80,7 +82,8 @@ impl Homes {
             for (index, home) in queued.filter_map(|(index, home)| Some((index, (*home)?))) {
                 queues.entry(home).or_default().push_back(index);
             }
-            self.stages.insert(stage.id(), StageHomes { by_task, queues });
+            let lengths = queues.iter().map(|(&worker, queue)| (queue.len(), worker)).collect();
+            self.stages.insert(stage.id(), StageHomes { by_task, queues, lengths });
         }
         &self.stages[&stage.id()]
     }
@@ -143,7 +146,7 @@ impl StageHomes {
 
     /// The worker that has most left to do, with its tasks.
     pub fn longest_queue(&self) -> Option<(NodeId, &VecDeque<u32>)> {
-        self.queues.iter().max_by_key(|(_, queue)| queue.len()).map(|(&worker, queue)| (worker, queue))
+        self.lengths.last().map(|(_, worker)| (*worker, &self.queues[worker]))
     }
 
     fn dequeue(&mut self, index: u32) {
@@ -151,9 +154,12 @@ impl StageHomes {
             && let Some(queue) = self.queues.get_mut(&home)
             && let Ok(at) = queue.binary_search(&index)
         {
+            self.lengths.remove(&(queue.len(), home));
             queue.remove(at);
             if queue.is_empty() {
                 self.queues.remove(&home);
+            } else {
+                self.lengths.insert((queue.len(), home));
             }
         }
     }
