@@ -32,7 +32,8 @@ impl Congestion {
     /// The attempt is about to go with its worker.
     pub fn note_loss(&mut self, graph: &Graph, attempts: &Attempts, id: AttemptId) {
         let stage = id.task.stage;
-        if !attempts.get(id).is_some_and(|it| it.metrics.run_us - it.metrics.peer_wait_us() < it.metrics.run_us / 2) {
+        let has_mostly_fetched = |it: &Running| it.metrics.run_us - it.metrics.peer_wait_us() < it.metrics.run_us / 2;
+        if !attempts.get(id).is_some_and(has_mostly_fetched) {
             return;
         }
         let state = self.0.entry(stage).or_insert(State::Flowing { lost_in_a_row: 0 });
