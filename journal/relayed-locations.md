@@ -41,6 +41,9 @@ With `experiments/wide-shuffle-silences.txt`, in which 400 of 2,500 workers free
 
 The scheduler's CPU stayed at 2.9 s for that query of 18 s. Most of it is passes of lineage and of speculation, which grow rarer as the owner gets busier.
 
+A scan of eight tasks for each worker took the scheduler 8.3 s of CPU on 10,000 simulated workers and 1.7 on 2,500. Without a pass over all homes for each launch, it took 7.7 and 1.4.
+So the ratio is 5.0 or 5.5, where the aim is 5. These are single runs on a crowded machine, whose noise is as large as the change.
+
 ## The last readers
 The other real run took 56 s, where 400 workers took 31. Of one stage, 99% had ended after 21.5 s and the last after 37.6. Of the next, after 42 and 52.
 Those readers were predicted to end within a second, since a worker's record has its rate and not its round trips. And a second attempt took 5 to 12 s on a fleet that was
