@@ -14,7 +14,6 @@ DOCUMENTS = [*paths.ROOT.glob("*.md"), *(file for name in FOLDERS for file in (p
 
 # Open bugs that no quick and steady test can show. Each entry says why.
 OPEN_WITHOUT_A_TEST = {
-    "faults-early-rebuilds-in-vain.md",
     "promises-reclaims-still-add-cpu-time.md",
     "security-siege-slows-other-users.md",
 }

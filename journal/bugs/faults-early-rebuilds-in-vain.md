@@ -10,4 +10,4 @@ finished before the deadline. The other 581 were lost while they were still want
 
 **Fix.** None yet. To wait until the deadline is near would spare these reruns, and stall the readers of the other half. The check no longer divides the budget for uploads among all draining workers, idle ones too.
 
-**Test.** None yet. It takes a figure of the simulator's that is worked out once the queries have ended, and the counts above came from a throwaway probe.
+**Test.** `crates/simulator/known_issues/early-rebuilds-in-vain.txt`. Its figure `early_rebuilds_in_vain` is worked out once the queries have ended.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use holdfast_protocol::{ErrorCode, QueryState};
 
+use crate::check::rebuilds;
 use crate::client::Query;
 use crate::model::data::Execution;
 use crate::world::{QueryIndex, World};
@@ -109,6 +110,7 @@ impl World {
             ("tasks", tasks),
             ("workers_used", BTreeSet::from_iter(executions.map(|it| it.worker)).len() as f64),
             ("reruns", reruns),
+            ("early_rebuilds_in_vain", rebuilds::early_in_vain(self) as f64),
             ("launched_again", launches - tasks),
             ("workers_killed", self.queries.iter().map(|query| f64::from(query.history.workers_killed)).sum()),
             ("panics", self.queries.iter().flat_map(|query| query.history.crashes.values()).sum::<u32>().into()),

@@ -25,6 +25,13 @@ fn queries_that_start_together_keep_to_their_limit() {
     play(include_str!("../known_issues/queries-that-start-together.txt"));
 }
 
+/// `journal/bugs/faults-early-rebuilds-in-vain.md`
+#[test]
+#[should_panic(expected = "'expect early_rebuilds_in_vain = 0'")]
+fn an_output_that_is_saved_or_read_in_time_is_not_made_again_early() {
+    play(include_str!("../known_issues/early-rebuilds-in-vain.txt"));
+}
+
 /// `journal/bugs/faults-simulated-query-waits-on-a-thin-resource.md`. A change to the scheduler may give this seed another
 /// history.
 #[test]

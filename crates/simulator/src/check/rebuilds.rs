@@ -61,6 +61,32 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
     NoNeedlessRebuilds.requires(first.is_none(), || format!("{} ran {id} in spite of {first:?}", query.id()))
 }
 
+/// Counts, in hindsight, the outputs that were made again long before a deadline, and then were saved or read to the end in time.
+pub fn early_in_vain(world: &World) -> usize {
+    let mut count = 0;
+    for query in &world.queries {
+        let tasks = |stage| query.executions.by_task(stage);
+        for stage in 0..query.shape.stages.len() {
+            let reads = |reader: &usize| query.shape.stages[*reader].inputs.iter().any(|it| it.0.index() == stage);
+            let reading = (0..query.shape.stages.len()).filter(reads).flat_map(tasks);
+            let read_until = reading.flatten().filter_map(|it| it.finished).max();
+            let is_in_vain = |output: &Execution, again: &Execution| {
+                let at = again.launched;
+                let Some(left) = time_left(world, output.worker, at) else { return false };
+                is_unsaved(output, at)
+                    && again.finished.is_some()
+                    && left > lead(output)
+                    && (output.stored.is_some() || read_until.is_some_and(|end| end - at < left))
+            };
+            let outputs = |all: &[Execution]| {
+                all.iter().filter(|output| all.iter().any(|again| is_in_vain(output, again))).count()
+            };
+            count += tasks(stage).map(outputs).sum::<usize>();
+        }
+    }
+    count
+}
+
 /// Whether its link is thin for good, beside those of most live workers. A passing illness is excused like a cut.
 fn sends_slowly(world: &World, worker: usize) -> bool {
     let rate = |index: usize| world.workers[index].host.sending.uncapped_rate();
@@ -68,21 +94,32 @@ fn sends_slowly(world: &World, worker: usize) -> bool {
 }
 
 fn was_doomed(world: &World, (query, stage): (QueryIndex, StageId), output: &Execution, at: Time) -> bool {
-    let known = world.workers[output.worker].deadlines.iter().filter(|(since, _)| *since <= at);
-    let Some(left) = known.map(|&(_, deadline)| deadline - at).min() else { return false };
-    let is_unsaved = |it: &&Execution| {
-        it.worker == output.worker
-            && it.finished.is_some_and(|end| end <= at)
-            && it.dropped.is_none_or(|dropped| dropped > at)
-            && it.stored.is_none_or(|saved| saved > at)
-    };
+    let Some(left) = time_left(world, output.worker, at) else { return false };
     let all = world.queries.iter().flat_map(|query| query.executions.all());
-    let unsaved_bytes: u64 = all.filter(is_unsaved).map(|it| it.bytes).sum();
-    let took = Duration::from_micros(output.report.as_ref().map_or(0, |report| report.metrics.run_us));
+    let unsaved_bytes: u64 = all.filter(|it| it.worker == output.worker && is_unsaved(it, at)).map(|it| it.bytes).sum();
     let budget = world.settings.owner.recovery_bytes_per_s as f64 * DRAINS_SHARE;
-    is_unsaved(&output)
-        && left <= LEAD.max(2 * took + GOODBYE).max(wanted_for(world, query, stage, at))
+    is_unsaved(output, at)
+        && left <= lead(output).max(wanted_for(world, query, stage, at))
         && unsaved_bytes as f64 > left.saturating_sub(GOODBYE).as_secs_f64() * SLOWEST_DRAIN_BYTES_PER_S.min(budget)
+}
+
+/// Until the worker's deadline, if it had a notice at that time.
+fn time_left(world: &World, worker: usize, at: Time) -> Option<Duration> {
+    let known = world.workers[worker].deadlines.iter().filter(|(since, _)| *since <= at);
+    known.map(|&(_, deadline)| deadline - at).min()
+}
+
+/// Whether its worker held it at that time, and the store did not.
+fn is_unsaved(output: &Execution, at: Time) -> bool {
+    output.finished.is_some_and(|end| end <= at)
+        && output.dropped.is_none_or(|dropped| dropped > at)
+        && output.stored.is_none_or(|saved| saved > at)
+}
+
+/// How long before a deadline it may be made again, however little its readers have left to do.
+fn lead(output: &Execution) -> Duration {
+    let took = Duration::from_micros(output.report.as_ref().map_or(0, |report| report.metrics.run_us));
+    LEAD.max(2 * took + GOODBYE)
 }
 
 /// Returns how long half of the staying workers would need for what the stage and its readers had left to do at that time.
