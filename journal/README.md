@@ -84,6 +84,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Recognizing a write whose id the ledger has forgotten](fingerprints-of-requests.md)
 - [Leads that the tests of writes, specifications and public reports left](leads-of-writes.md)
 - [One check of a table's transition](transitions.md)
+- [Exporting files with `UNLOAD`](unload.md)
 
 ## Scale
 - [The coordinator's parts, and one setting for its memory](coordinator-parts.md)

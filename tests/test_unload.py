@@ -225,6 +225,7 @@ def test_no_rows_are_added_to_a_table_that_the_user_may_not_write(exports, table
         ("SELECT 1 AS a", "format = 'CSV', partitioned_by = ARRAY['a']", "NOT_SUPPORTED"),
         ("SELECT 1 AS a, 2 AS A", "format = 'JSON'", "two columns"),
         ("SELECT ARRAY[X'ff']", "format = 'JSON'", "array(varbinary)"),
+        ("SELECT json_array_get('[\"bare\"]', 0)", "format = 'JSON'", "not valid JSON"),
     ],
 )
 def test_a_mistake_is_named(exports, query, options, message):

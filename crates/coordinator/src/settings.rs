@@ -58,8 +58,8 @@ pub struct Settings {
     #[arg(long, value_name = "CATALOG[.SCHEMA[.TABLE]]", value_delimiter = ';')]
     pub assume_unshared: Vec<String>,
 
-    /// A folder or a prefix in a bucket, below which SQL may name the external_location of a table. By default it may name
-    /// none. Repeat it, or put ; between several.
+    /// A folder or a prefix in a bucket, below which SQL may name the external_location of a table, or the place of an
+    /// UNLOAD. By default it may name none. Repeat it, or put ; between several.
     #[arg(long, value_name = "URL", value_delimiter = ';', value_parser = holdfast_store::Address::parse)]
     pub external_location: Vec<holdfast_store::Address>,
 

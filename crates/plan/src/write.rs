@@ -59,6 +59,8 @@ pub enum UnloadFormat {
     },
     Json {
         names: Vec<String>,
+        /// The positions of the columns that have values of the type `json`, which `json_array_get` may leave malformed.
+        unchecked: Vec<usize>,
     },
 }
 

@@ -13,7 +13,9 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use flate2::write::GzEncoder;
 use futures::{Stream, TryStreamExt};
 use holdfast_plan::write::{Compression, UnloadFormat, WriteSpec, WrittenFile};
-use holdfast_protocol::keys;
+use holdfast_protocol::{ErrorCode, QueryError, keys};
+use holdfast_tables::error::external;
+use serde_json::value::RawValue;
 
 use crate::file::{Files, Object};
 use crate::{LEAST_BYTES, as_stored};
@@ -21,8 +23,8 @@ use crate::{LEAST_BYTES, as_stored};
 pub enum LineFormat {
     /// As in RFC 4180, but that lines end with LF. `header` is a whole line, or empty.
     Csv { delimiter: u8, header: Vec<u8> },
-    /// Each is a name in quotes, and a colon.
-    Json { labels: Vec<String> },
+    /// Each label is a name in quotes, and a colon.
+    Json { labels: Vec<String>, unchecked: Vec<usize> },
 }
 
 struct TextFile {
@@ -107,21 +109,24 @@ impl LineFormat {
                 }
                 Some(Self::Csv { delimiter: *delimiter, header })
             }
-            UnloadFormat::Json { names } => {
+            UnloadFormat::Json { names, unchecked } => {
                 let label = |name: &String| format!("{}:", serde_json::Value::from(name.as_str()));
-                Some(Self::Json { labels: names.iter().map(label).collect() })
+                Some(Self::Json { labels: names.iter().map(label).collect(), unchecked: unchecked.clone() })
             }
         }
     }
 
     fn lines(&self, batch: &RecordBatch) -> Result<Vec<u8>> {
         let columns = batch.columns().iter().map(spelled).collect::<Result<Vec<_>>>()?;
+        if let Self::Json { labels, unchecked } = self {
+            unchecked.iter().try_for_each(|position| check_json(&labels[*position], &columns[*position]))?;
+        }
         let mut out = Vec::new();
         for row in 0..batch.num_rows() {
             let values = columns.iter().map(|column| column.is_valid(row).then(|| column.value(row)));
             match self {
                 Self::Csv { delimiter, .. } => csv_line(values, *delimiter, &mut out),
-                Self::Json { labels } => json_line(labels.iter().zip(values), &mut out),
+                Self::Json { labels, .. } => json_line(labels.iter().zip(values), &mut out),
             }
         }
         Ok(out)
@@ -162,6 +167,16 @@ fn csv_line<'a>(values: impl Iterator<Item = Option<&'a [u8]>>, delimiter: u8, o
     }
     out.pop();
     out.extend_from_slice(if out.len() == start { b"\"\"\n" } else { b"\n" });
+}
+
+/// A malformed value could end its object or its line, and so lose or add rows.
+fn check_json(label: &str, values: &BinaryViewArray) -> Result<()> {
+    let is_whole = |text: &[u8]| !text.contains(&b'\n') && serde_json::from_slice::<&RawValue>(text).is_ok();
+    if values.iter().flatten().all(is_whole) {
+        return Ok(());
+    }
+    let message = format!("column {label} a value is not valid JSON; in place of json_array_get, use json_extract");
+    Err(external(QueryError::new(ErrorCode::InvalidQuery, message)))
 }
 
 fn json_line<'a>(members: impl Iterator<Item = (&'a String, Option<&'a [u8]>)>, out: &mut Vec<u8>) {

@@ -1,6 +1,7 @@
 //! The properties of an `UNLOAD`, under Athena's names.
 
 use holdfast_connector::{Property, Unload};
+use holdfast_functions::Type;
 use holdfast_plan::write::{Compression, UnloadFormat};
 use holdfast_protocol::ErrorCode;
 use itertools::Itertools;
@@ -27,7 +28,10 @@ pub fn request(
         Some((_, Some(Property::Text(format)))) => match format.to_uppercase().as_str() {
             "PARQUET" => (UnloadFormat::Parquet, Compression::Zstd),
             "CSV" => (UnloadFormat::Csv { delimiter: b',', header: None }, Compression::None),
-            "JSON" => (UnloadFormat::Json { names: names.clone() }, Compression::None),
+            "JSON" => {
+                let unchecked = columns.iter().positions(|column| has_json(&column.ty)).collect();
+                (UnloadFormat::Json { names: names.clone(), unchecked }, Compression::None)
+            }
             _ => return Err(invalid(place, format!("UNLOAD writes 'PARQUET', 'CSV' or 'JSON', not '{format}'"))),
         },
         _ => return Err(invalid(place, "UNLOAD needs a format: 'PARQUET', 'CSV' or 'JSON'".to_owned())),
@@ -76,4 +80,8 @@ pub fn request(
     }
     let columns = names.into_iter().zip(columns).map(|(name, column)| (name, column.ty.clone())).collect();
     Ok(Unload { place: place.text.clone(), columns, format, compression })
+}
+
+fn has_json(ty: &Type) -> bool {
+    *ty == Type::Json || ty.children().into_iter().any(has_json)
 }
