@@ -37,3 +37,6 @@ Through Trino's Python client, with two workers of two cores, on a disk. The lar
 | `UNLOAD`, JSON (212 MiB) | 0.20 to 0.47 | 10.4 to 16.5 | 17 to 19 | 0.7 | 0.05 |
 
 The first statements also paid for cold workers. An optimized build, and the copies in a real bucket, have not been timed.
+
+## Under churn
+Four clients exported 100,000 rows again and again for 100 s, to a disk, in all three formats, some with `ORDER BY random()`. Meanwhile 18 workers were killed, reclaimed or frozen, and 10 coordinators killed or frozen. Of 274 statements, 50 ran a task again and 13 were taken over. The 247 that completed had each row once. The 27 that were cancelled left no public file, and every staged file was collected.
