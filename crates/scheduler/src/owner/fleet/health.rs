@@ -105,9 +105,7 @@ impl Fleet {
         let mut note = |id, change: &dyn Fn(&mut Gauges)| {
             let Some(health) = self.health_mut(id) else { return };
             change(&mut health.gauges);
-            if health.gauges.seem_slow(&medians) {
-                health.note_concern(now, Concern::Speed);
-            }
+            health.review_gauges(now, &medians);
         };
         note(id, &|gauges| gauges.note_own(measurements));
         measurements.fetched_from.iter().for_each(|&(holder, sent)| note(holder, &|gauges| gauges.note_sent(sent)));

@@ -41,6 +41,8 @@ const LONE_FAILURES: u32 = 5;
 const FAILURES_PER_HANG: u32 = 3;
 /// The slow workers are set aside if together they could deliver at most this share of what the others do.
 const MOST_SPARED: f64 = 0.25;
+/// Work that shows a link under this share of the usual rate counts like a probe.
+const PLAINLY_THIN: f64 = 0.25;
 /// A launch and its report are late if they spend this many times the usual on their way, and more than `LEAST_LATE`.
 const LATE_FACTOR: u32 = 8;
 const LEAST_LATE: Duration = Duration::from_millis(25);
@@ -169,10 +171,8 @@ impl Monitor {
         // A service that is failing now and then would sooner or later fail any one worker twice.
         let is_common = 2 * verdict.own.keys().filter(|worker| panel.contains(worker)).count() > panel_size;
         let is_proven = |fleet: &Fleet, worker| {
-            verdict
-                .own
-                .get(&worker)
-                .is_some_and(|it| fleet.health(worker).strikes >= strikes_needed(it.symptom, is_common))
+            let needed = |it: &Sickness| strikes_needed(it.symptom, is_common, fleet.speed(worker));
+            verdict.own.get(&worker).is_some_and(|it| fleet.health(worker).strikes >= needed(it))
         };
         let mut may_be_cut_off = BTreeSet::new();
         for &worker in findings.keys() {
@@ -258,6 +258,7 @@ impl Monitor {
 /// `found` are the worker's speeds if they seem slow. `is_proven` says that enough rounds in a row have shown a symptom.
 fn record_speed(now: Time, fleet: &mut Fleet, round: &Round, worker: NodeId, found: Option<Speed>, is_proven: bool) {
     let Findings { speed_percent, link, .. } = round.findings[&worker];
+    let measured = fleet.speed(worker);
     fleet.update_health(worker, |health| match (found, health.slow) {
         (Some(_), Some(_)) => health.slow = found,
         (Some(_), None) if round.compares_speed && is_proven => health.slow = found,
@@ -268,13 +269,13 @@ fn record_speed(now: Time, fleet: &mut Fleet, round: &Round, worker: NodeId, fou
         (None, Some(before)) if link.is_none() && before.cpu >= 1.0 && round.can_judge_link(worker) => {}
         (None, Some(_)) if round.compares_speed => {
             health.gauges = Default::default();
-            health.trust_speed(now);
+            health.trust_speed(now, Speed::default());
         }
         (None, Some(_)) => health.speed_check = SpeedCheck::Compared,
         (None, None) if !round.compares_speed && speed_percent.is_some_and(needs_comparison) => {
             health.speed_check = SpeedCheck::Compared;
         }
-        (None, None) if round.doubted.contains(&worker) => health.trust_speed(now),
+        (None, None) if round.doubted.contains(&worker) => health.trust_speed(now, measured),
         (None, None) => {}
     });
 }
@@ -307,9 +308,11 @@ fn is_singled_out(now: Time, fleet: &mut Fleet, worker: NodeId, failed: Time, we
     own >= LONE_FAILURES && own > 3 * usual(are_few())
 }
 
-fn strikes_needed(symptom: Symptom, is_common: bool) -> u8 {
+fn strikes_needed(symptom: Symptom, is_common: bool, measured: Speed) -> u8 {
     match symptom {
         _ if is_common => 5,
+        // A probe of such a link takes a second, in which every query that uses the worker is held up.
+        Symptom::Link if measured.sending.min(measured.receiving) < PLAINLY_THIN => 2,
         // Its rounds are short, and a neighbour's burst is soon over.
         Symptom::Slow | Symptom::Link => 3,
         _ => 2,

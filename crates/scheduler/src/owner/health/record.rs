@@ -19,6 +19,8 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 const FOLLOW_UP: Duration = Duration::from_secs(3);
 /// A worker whose speed was found in order is not examined for it again sooner, since that takes its cores for a moment.
 const SPEED_TRUSTED_FOR: Duration = Duration::from_secs(5);
+/// That trust ends when its work shows a resource under this share of the speed that it showed then.
+const TRUST_ENDS_UNDER: f64 = 0.5;
 /// Failures that are further apart are not one illness.
 const FAILURE_MEMORY: Duration = Duration::from_secs(60);
 /// Files that no task has failed on for this long may be of a table that nobody reads any more.
@@ -75,6 +77,8 @@ pub struct Health {
     is_awaited: bool,
     pub(super) speed_check: SpeedCheck,
     speed_trusted_until: Time,
+    /// What its work showed when its speed was last found in order.
+    trusted_speed: Speed,
     pub(super) doubted_peers: BTreeSet<NodeId>,
     pub(super) samples: VecDeque<Sample>,
 
@@ -160,6 +164,19 @@ impl Health {
         self.is_awaited = true;
     }
 
+    /// Has the worker examined if its work shows it to be much slower than others, unless a probe has just explained that.
+    pub fn review_gauges(&mut self, now: Time, usual: &Medians) {
+        if !self.gauges.seem_slow(usual) {
+            return;
+        }
+        let (measured, then) = (self.gauges.speed(usual), self.trusted_speed);
+        let pairs = [(measured.cpu, then.cpu), (measured.sending, then.sending), (measured.receiving, then.receiving)];
+        if pairs.iter().any(|&(measured, then)| measured < then.min(1.0) * TRUST_ENDS_UNDER) {
+            self.speed_trusted_until = now;
+        }
+        self.note_concern(now, Concern::Speed);
+    }
+
     /// A task with these splits has failed on the worker for a file, or hangs there.
     pub fn note_doubted_files(&mut self, now: Time, splits: &Bytes) {
         self.is_awaited = true;
@@ -240,9 +257,9 @@ impl Health {
         }
     }
 
-    /// Its speed has been found in order, so whatever its work showed had another cause.
-    pub(super) fn trust_speed(&mut self, now: Time) {
-        (self.slow, self.speed_check) = (None, SpeedCheck::None);
+    /// Its speed has been found in order, so what its work has `measured` had another cause.
+    pub(super) fn trust_speed(&mut self, now: Time, measured: Speed) {
+        (self.slow, self.speed_check, self.trusted_speed) = (None, SpeedCheck::None, measured);
         self.speed_trusted_until = now + SPEED_TRUSTED_FOR;
     }
 
