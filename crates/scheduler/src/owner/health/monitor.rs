@@ -150,11 +150,11 @@ impl Monitor {
         let panelists = || panel.iter().filter_map(|&worker| Some((findings.get(&worker)?, fleet.info(worker)?.slots)));
         let Some(panel_size) = Some(panelists().count()).filter(|&count| count > 0) else { return };
         if round.compares_speed {
-            self.usual.update(panelists());
+            self.usual.update(panelists(), &round.panel_probes);
         }
         let judge = |(&worker, findings)| {
-            let record =
-                Record { found: fleet.health(worker).slow.unwrap_or_default(), lacks_cpu: fleet.lacks_cpu(worker) };
+            let (found, is_idle) = (fleet.health(worker).slow.unwrap_or_default(), fleet.sickness(worker).is_some());
+            let record = Record { found, lacks_cpu: fleet.lacks_cpu(worker), is_idle };
             Some((worker, self.usual.judge(findings, fleet.info(worker)?.slots, record)?))
         };
         let slow: BTreeMap<_, _> = findings.iter().filter_map(judge).collect();

@@ -24,31 +24,34 @@ pub struct Record {
     pub found: Speed,
     /// Its tasks have lately had under half of the CPU time that others' have.
     pub lacks_cpu: bool,
+    /// It is set aside. So it has no traffic to show, and its probe gets no more than busy partners can spare.
+    pub is_idle: bool,
 }
 
 /// The medians of the last panel whose speed was measured.
 #[derive(Clone, Copy, Debug)]
 pub struct Usual {
     cpu_percent: f64,
-    /// The lower of the two directions, since a probe sends no faster than its partners receive.
     bytes_per_s: f64,
+    /// The part of that which a probe gets beside their other traffic.
+    spare_bytes_per_s: f64,
     slots: f64,
 }
 
 impl Default for Usual {
     fn default() -> Self {
-        Self { cpu_percent: 100.0, bytes_per_s: f64::INFINITY, slots: 1.0 }
+        Self { cpu_percent: 100.0, bytes_per_s: f64::INFINITY, spare_bytes_per_s: f64::INFINITY, slots: 1.0 }
     }
 }
 
 impl Usual {
-    /// Takes each panelist's findings, with its slots.
-    pub fn update<'a>(&mut self, panel: impl Iterator<Item = (&'a Findings, u32)> + Clone) {
-        let links = || panel.clone().filter_map(|(findings, _)| findings.link);
+    /// Takes each panelist's findings, with its slots, and what their probes alone got of their links.
+    pub fn update<'a>(&mut self, panel: impl Iterator<Item = (&'a Findings, u32)> + Clone, probes: &[LinkRates]) {
+        let links: Vec<_> = panel.clone().filter_map(|(findings, _)| findings.link).collect();
         let cpu = median(panel.clone().filter_map(|(findings, _)| findings.speed_percent.map(f64::from)));
         self.cpu_percent = cpu.unwrap_or(self.cpu_percent).max(1.0);
-        let both = median(links().map(|it| it.sending as f64)).zip(median(links().map(|it| it.receiving as f64)));
-        self.bytes_per_s = both.map_or(self.bytes_per_s, |(sending, receiving)| sending.min(receiving).max(1.0));
+        self.bytes_per_s = lower_median(&links).unwrap_or(self.bytes_per_s);
+        self.spare_bytes_per_s = lower_median(probes).unwrap_or(self.spare_bytes_per_s);
         self.slots = median(panel.map(|(_, slots)| slots.into())).unwrap_or(self.slots);
     }
 
@@ -63,7 +66,7 @@ impl Usual {
         &self,
         findings: &Findings,
         slots: u32,
-        Record { found, lacks_cpu }: Record,
+        Record { found, lacks_cpu, is_idle }: Record,
     ) -> Option<(Sickness, Speed)> {
         let if_under = |threshold: f64, was_slow: bool, speed: f64| {
             let threshold = if was_slow { MOST_FOR_CURE.min(threshold * CURE_FACTOR) } else { threshold };
@@ -71,16 +74,16 @@ impl Usual {
         };
         // A small machine may have a small link. A large one need not have a large link.
         let (slots, percent) = (f64::from(slots), findings.speed_percent.map_or(self.cpu_percent, f64::from));
-        let due = (self.bytes_per_s * (slots / self.slots).min(1.0)).min(slots * ENOUGH_BYTES_PER_SLOT_S);
-        let was_thin = found.sending.min(found.receiving) < 1.0;
-        let link = |own: fn(LinkRates) -> u64| {
-            findings.link.map_or(1.0, |link| if_under(SLOW_LINK, was_thin, own(link) as f64 / due))
+        let others = if is_idle { self.spare_bytes_per_s } else { self.bytes_per_s };
+        let due = (others * (slots / self.slots).min(1.0)).min(slots * ENOUGH_BYTES_PER_SLOT_S);
+        let link = |own: fn(LinkRates) -> u64, found: f64| {
+            findings.link.map_or(1.0, |link| if_under(SLOW_LINK, found < 1.0, own(link) as f64 / due))
         };
         let slow_cpu = if self.cpu_percent < CROWDED_PERCENT && !lacks_cpu { SLOW_CPU_IF_CROWDED } else { SLOW_CPU };
         let speed = Speed {
             cpu: if_under(slow_cpu, found.cpu < 1.0, percent / self.cpu_percent),
-            sending: link(|it| it.sending),
-            receiving: link(|it| it.receiving),
+            sending: link(|it| it.sending, found.sending),
+            receiving: link(|it| it.receiving, found.receiving),
         };
         let sickness = if speed.cpu < 1.0 {
             let message = format!("it gets {percent}% of its cores' time, where others get {}%", self.cpu_percent);
@@ -89,12 +92,18 @@ impl Usual {
             let LinkRates { sending, receiving } = findings.link.filter(|_| speed.least() < 1.0)?;
             let (verb, own) =
                 if speed.sending < speed.receiving { ("sends", sending) } else { ("receives", receiving) };
-            let (own, others) = (own as f64 / 1e6, self.bytes_per_s / 1e6);
+            let (own, others) = (own as f64 / 1e6, others / 1e6);
             let message = format!("it {verb} {own:.1} MB/s, where others reach {others:.0}");
             Sickness { symptom: Symptom::Link, message }
         };
         Some((sickness, speed))
     }
+}
+
+/// Returns the lower of the two directions' medians, since a probe sends no faster than its partners receive.
+fn lower_median(links: &[LinkRates]) -> Option<f64> {
+    let of = |direction: fn(&LinkRates) -> u64| median(links.iter().map(|it| direction(it) as f64));
+    Some(of(|it| it.sending)?.min(of(|it| it.receiving)?).max(1.0))
 }
 
 /// Whether so little CPU time may be slow beside what the others get now, whatever the last panel got.
@@ -113,7 +122,8 @@ mod tests {
             (Findings { speed_percent: Some(percent), link, ..Findings::default() }, slots)
         });
         let mut usual = Usual::default();
-        usual.update(fleet.iter().map(|(findings, slots)| (findings, *slots)));
+        let links: Vec<_> = fleet.iter().filter_map(|(findings, _)| findings.link).collect();
+        usual.update(fleet.iter().map(|(findings, slots)| (findings, *slots)), &links);
         usual.judge(&fleet[0].0, fleet[0].1, record).map(|(sickness, _)| sickness.symptom)
     }
 
@@ -127,6 +137,15 @@ mod tests {
         assert_eq!(beside(60, 100, after(1.0, 0.1)), None, "only its link was slow");
         assert_eq!([beside(15, 40, blank), beside(15, 40, Record { lacks_cpu: true, ..blank })], [None, slow]);
         assert_eq!(beside(5, 6, blank), None);
+    }
+
+    #[test]
+    fn only_the_direction_that_was_slow_has_to_reach_the_threshold_of_a_cure() {
+        let half_as_fast = |sending, receiving| {
+            let record = Record { found: Speed { cpu: 1.0, sending, receiving }, ..Record::default() };
+            symptom([50, 100, 100, 100].map(|mb| (100, mb, 4)), record)
+        };
+        assert_eq!([half_as_fast(0.1, 1.0), half_as_fast(1.0, 0.1)], [Some(Symptom::Link), None]);
     }
 
     #[test]
