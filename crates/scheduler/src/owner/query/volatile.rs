@@ -114,8 +114,9 @@ impl Choices<'_> {
             }
             stake = Stake { task_time: stake.task_time + work, redo: stake.redo + longest.max(work / slots) };
         }
-        // A successor cannot tell what the work of earlier owners rests on, or how much of it is still about.
-        let inherited = Duration::from_millis(self.recorder.base().cpu_ms);
+        // A successor cannot tell which of their choices the work of earlier owners rests on. None rests on its own.
+        let inherited_ms = if self.graph[on].has_inherited_choice() { self.recorder.base().cpu_ms } else { 0 };
+        let inherited = Duration::from_millis(inherited_ms);
         Stake { task_time: stake.task_time.max(inherited), redo: stake.redo.max(inherited / slots) }
     }
 }

@@ -5,6 +5,16 @@ use holdfast_protocol::{Choice, Generation, StageId};
 use super::{Graph, StageState, Winner};
 use crate::Time;
 
+/// Stands for the position of a choice that an earlier owner wrote. It is that of the query's acceptance.
+const INHERITED: u32 = 0;
+
+impl StageState {
+    /// Whether an earlier owner chose its winners.
+    pub fn has_inherited_choice(&self) -> bool {
+        self.chosen_at() == Some(INHERITED)
+    }
+}
+
 impl Graph {
     pub fn has_rolled_back(&self) -> bool {
         self.rolled_back
@@ -26,7 +36,7 @@ impl Graph {
             self.newest_generation = self.newest_generation.max(choice.generation);
             if let Some(stage) = self.stages.get_mut(choice.stage.index()).filter(|stage| stage.is_volatile()) {
                 (0..stage.tasks().len() as u32).for_each(|index| stage.exchange.note_launched(index));
-                stage.choice = Some((choice, 0));
+                stage.choice = Some((choice, INHERITED));
             }
         }
         self.update_bases();
