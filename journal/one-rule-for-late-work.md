@@ -48,6 +48,9 @@ The middle rows were measured before slow workers were set aside, so they are th
 
 A build halfway gave 1.10 to 1.24 and 1.04 to 1.12, with other seeds the worst. So chance moves these ratios by as much as the margin.
 
+The worst class is the long one, and **most of its ratio is queueing**. `harsh` takes 3% of the fleet's time, counted from the notices, and the long lane gets what the others leave.
+Over twelve seeds of `small-mix.txt`, a calm fleet whose cores are 3% slower has 1.09 times the long queries' mean, and `harsh` 1.11. For their p95 it is 1.11 (0.93 to 1.19) and 1.17 (0.92 to 1.44).
+
 ## Wrong guesses
 - **We first took an attempt's share of a core from its last report.** A crowd on a worker soon passes, and a calm `small-mix.txt` ran 196 attempts again in place of 53.
   Ignoring the share gave 4, but lost all the gain on slow cores. It now follows 1.5 s, which gives 46.

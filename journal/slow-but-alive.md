@@ -52,6 +52,22 @@ Real processes were measured only unoptimized, on a machine with a load of 60 to
 the thin link cost nothing before or after. A lossy link went from 1.6 to 1.05 times the worker being gone. With 30% of its CPU the worker was not set aside within 25 s, and
 cost 1.1 both before and after. **An optimized build on a quiet machine has not been measured.**
 
+## Finding it sooner
+On real processes a thin or lossy link [still cost up to 3.1 times](redesigns-on-a-quiet-machine.md#a-worker-that-is-slow-but-alive) the worker being gone, in some runs. On a busy machine that script
+showed the worker set aside after 5 to 12 s, and for good. So the cost is the backlog of those seconds, on a fleet that has little to spare.
+
+In `experiments/slow-worker-at-peak.txt` these are analysts' mean seconds: the median of 15 seeds, and the worst.
+
+| | thin link, first 5 s | after that | lossy link, first 5 s | after that |
+|---|---|---|---|---|
+| The worker is gone | 0.90; 1.28 | 0.89; 1.39 | | |
+| Before | 2.41; 7.70 | 0.86; **2.09** | 2.49; 6.98 | 0.88; **2.08** |
+| A probe's acquittal ends when the worker's work shows half the speed that it showed then | 2.41; 4.30 | 0.86; 1.53 | 2.49; 4.84 | 0.87; 1.51 |
+| And two probes are enough if its work shows under a quarter of the usual rate | **1.49**; 4.36 | 0.88; 1.48 | **2.07**; 3.55 | 0.87; 1.39 |
+| One probe for any slowness, and no acquittal lasts. Not kept: a pause of a second would set a worker aside. | 1.15; 3.56 | 0.89; 1.47 | 1.56; 2.86 | 0.88; 1.49 |
+
+The bad seeds were those in which a false alarm came just before the fault: for 5 s after it, nothing could have the worker examined. **Real processes have not been timed with these changes.**
+
 ## Whose fault a failure is
 The canvass, blame and appeal became one state machine for each stage (`scheduler/owner/attribution/mod.rs`). Before that, 33 rules were switched off one at a time, each under
 about 60 scenarios of faults and three seeds. 20 were missed. Of the 13 that were not:

@@ -59,7 +59,8 @@ class LargestQuery:
             while status.get("state") not in ENDED:
                 time.sleep(1 - time.time() % 1)
                 status, now = self._ask("DELETE" if time.time() > until else "GET"), time.time()
-                if "stages" in (profile := self._ask(path="/profile")):
+                # While the owner does not answer, it has no stages.
+                if (profile := self._ask(path="/profile")).get("stages"):
                     stages |= {stage["id"]: stage for stage in profile["stages"] if stage["tasks_finished"]}
                     # It has only the attempts of the present owner, so each owner's last is kept.
                     owner = profile["stats"]["takeovers"] if status.get("state") not in ENDED else "end"

@@ -40,12 +40,12 @@ def tables(scale: float) -> Path:
 
 def report(results: Path, out: Path) -> bool:
     """Returns whether every run gave the right answer. A run's baseline is the latest calm one before it."""
-    files = sorted(read_lines(results, "largest-*.jsonl"), key=lambda lines: lines[0]["time"])
+    files = sorted(read_lines(results, "largest-*.jsonl"), key=lambda lines: lines[0]["time"] if lines else 0)
     faults = [fault for file in read_lines(results, "faults-*.jsonl") for fault in file]
     meters = Meters(read_lines(results, "meter-*.jsonl"))
     columns, timelines, calm = [], [], None
     out.mkdir(parents=True, exist_ok=True)
-    for *progress, run in (lines for lines in files if "status" in lines[-1]):
+    for *progress, run in (lines for lines in files if lines and "status" in lines[-1]):
         its = [_fault(it) for it in faults if it["phase"] == run["phase"]]
         columns.append(_outcome(run, its, calm, meters))
         calm = calm if its or not run["rows"] else run
