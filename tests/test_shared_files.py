@@ -74,7 +74,8 @@ def drop_and_collect(lake: Lake, table: str) -> None:
     assert lake.ending(query) == "complete"
     notes = lake.cluster.folder / "store/writes" / query
     assert notes.parent.exists()
-    wait_until(lambda: not list(notes.glob("*")), "the drop to be collected")
+    # The folder itself may go while it is listed.
+    wait_until(lambda: not any(folders or files for _, folders, files in os.walk(notes)), "the drop to be collected")
 
 
 def make_old(folder: Path) -> None:

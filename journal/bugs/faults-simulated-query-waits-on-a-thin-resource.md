@@ -12,4 +12,4 @@ leaves out what other queries put on the link. Real workers count bytes as they 
 
 **Workaround.** Remove a worker whose link is many times slower than the others'.
 
-**Test.** `crates/simulator/tests/known_issues.rs::a_query_on_a_thin_link_makes_progress`, which replays one seed.
+**Test.** `crates/simulator/tests/known_issues.rs::a_query_on_a_thin_link_makes_progress`, which plays `known_issues/lone-reader-on-a-thin-link.txt`.

@@ -1,7 +1,6 @@
 //! Open bugs, each with an entry in `journal/bugs/`. Their scripts expect the right outcome, so these tests are expected
 //! to fail. Once one is fixed, its script goes to `scenarios`.
 
-use holdfast_simulator::fuzz::{self, Mix, Options};
 use holdfast_simulator::script;
 
 /// `journal/bugs/faults-crash-that-nobody-hears-of.md`
@@ -32,13 +31,18 @@ fn an_output_that_is_saved_or_read_in_time_is_not_made_again_early() {
     play(include_str!("../known_issues/early-rebuilds-in-vain.txt"));
 }
 
-/// `journal/bugs/faults-simulated-query-waits-on-a-thin-resource.md`. A change to the scheduler may give this seed another
-/// history.
+/// `journal/bugs/faults-simulated-query-waits-on-a-thin-resource.md`
 #[test]
 #[should_panic(expected = "NoStarvation")]
 fn a_query_on_a_thin_link_makes_progress() {
-    let options = Options { mix: Mix::Coinciding, uneven: true, slow: true, ..Options::default() };
-    assert_eq!(fuzz::run_seed(9400095, options).violations, []);
+    play(include_str!("../known_issues/lone-reader-on-a-thin-link.txt"));
+}
+
+/// `journal/bugs/faults-restores-to-a-full-disk.md`
+#[test]
+#[should_panic(expected = "'expect output_restored = 0'")]
+fn evicted_outputs_are_not_restored_to_the_same_disk() {
+    play(include_str!("../known_issues/restores-to-a-full-disk.txt"));
 }
 
 /// A change to the scheduler may spare one seed by luck.
