@@ -291,6 +291,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Nested Iceberg fields were NULL if a file's embedded Arrow schema lacked their ids](tables-16-field-ids.md)
 - [A REST catalog that throttled with a 400, or had got a new prefix, read as empty](tables-any-400-is-an-absence.md)
 - [NULLs in Parquet's encoding `BIT_PACKED` landed on other rows](tables-bit-packed-levels.md)
+- [A CSV column with both `1.1` and `1.10` became a double, which made them one value](tables-csv-merges-versions.md)
 - [A cut manifest list without totals was read, carried on by an `INSERT`, and its lost files expired](tables-cut-list-of-an-overwrite.md)
 - [An Iceberg table's `data/` folder, named as a table of its own, gave deleted rows](tables-data-folder-as-a-table.md)
 - [`md5` gives one digest for texts that differ only in bytes that are not UTF-8](tables-digest-of-a-replaced-text.md)
@@ -346,7 +347,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Spark's changelog showed no deletes for a `TRUNCATE` in format version 1](writes-truncate-of-version-1.md)
 
 ## Security
-- **Open:** [A node's `--config` below an `--external-location` can be read through other nodes that were not started with it](security-another-nodes-config-is-read.md)
 - **Open:** [A rule does not follow a file to a second table if it lies outside the restricted table's folder, or if a very large table has it without a sign](security-files-shared-outside-a-folder.md)
 - **Open:** [A query's duration and paging can reveal the range of values in rows that a view or a row filter hides](security-pruning-shows-in-metrics.md)
 - **Open:** [A table that no rule allows becomes readable when it is renamed to a name that a rule's `table` allows](security-unlisted-table-is-published-by-a-rename.md)
@@ -363,6 +363,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Three ways to keep a statement out of the audit log](security-07-statements-without-audit-line.md)
 - [Members of a restricted OIDC group got round its rules by a view](security-21-view-sheds-token-groups.md)
 - [A pattern with a sigma before its star hid nothing](security-25-final-sigma.md)
+- [A node's `--config` below an `--external-location` could be read through other nodes that were not started with it](security-another-nodes-config-is-read.md)
 - [A user could keep a query out of `GET /v1/audit` by decoys under its id](security-audit-route-drops-lines.md)
 - [A page of Arrow had the booleans of rows beyond a view's `LIMIT`](security-bits-beyond-a-limit.md)
 - [A statement that met a rename was checked against one table and acted on another](security-check-and-act-meet-different-tables.md)
@@ -415,6 +416,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [Session tokens were in errors and logs](security-session-tokens-in-errors.md)
 - [A rule does not reach another table of the same catalog server that has some of the same files](security-shared-files-in-one-server.md)
 - [A moved table opened to all readers of its new schema if one of them could read its old one](security-shared-reader-opens-a-moved-table.md)
+- [A query that shared its work with other viewers failed on their rows](security-shared-scan-fails-on-a-hidden-value.md)
 - [After a rebuild that renames about a hundred columns or more at once, a rule that is written later may not follow one of them](security-thinned-name-is-forgotten.md)
 - [A token with fewer groups read the results that took more](security-token-with-fewer-groups.md)
 - [A token without the claim of groups escaped the rules against its user's groups](security-token-without-groups.md)
@@ -433,7 +435,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 
 ## A node ends
 - **Open:** [A query that has its owners killed without a word can end seven coordinators, or any number if each kill comes late](security-query-kills-its-owners-late.md)
-- **Open:** [One user can run a coordinator out of memory by requesting pages of over a thousand queries at once, each with megabytes of SQL](security-waiting-requests-hold-logs.md)
 - [In an upgrade, the archive began while a coordinator of 0.2 was alive](archive-begins-beside-an-old-coordinator.md)
 - [A copy that was given its original's store condemned the original](cluster-copy-condemns-its-original.md)
 - [One member of etcd that was restarted with `--force-new-cluster` stopped every coordinator](cluster-of-one-is-believed.md)
@@ -461,6 +462,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A query that gets its coordinator killed before that can report a shortage of memory does the same to each coordinator that takes it over](security-query-has-its-owners-killed.md)
 - [1 KB of `EXPLAIN` by Trino's protocol ended a coordinator](security-session-parse-has-no-budget.md)
 - [Unread statuses and profiles, and tiny pages with a large JSON form, filled a coordinator's memory](security-unread-answers.md)
+- [One user could run a coordinator out of memory by requesting pages of over a thousand queries at once, each with megabytes of SQL](security-waiting-requests-hold-logs.md)
 - [The notes of 28 wide tables ended every coordinator at its first sweep](security-wide-notes-end-every-coordinator.md)
 - [`round(text, 2)` ended the coordinator](sql-02-round-of-text.md)
 - [A Parquet file of 4 kB with a deep schema ended any node that read its footer](tables-02-deep-parquet-schema.md)
@@ -472,12 +474,12 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [The memory that commits share was counted in pages, whatever their size](writes-commits-are-counted-in-pages.md)
 
 ## A query or a node is stuck
-- **Open:** [Ended queries do not leave an etcd that has reached its quota until its alarm is disarmed](cluster-full-etcd-keeps-ended-queries.md)
 - **Open:** [While one user attacks a cluster, another's statements can take over half a minute](security-siege-slows-other-users.md)
 - **Open:** [An outer join or `EXISTS` on either of two keys tries every pair of rows if its condition may fail, and can run to the time limit](sql-outer-join-on-either-key.md)
 - [Failed writes by Trino's protocol locked their user out for an hour](clients-failed-writes-lock-their-user-out.md)
 - [A Python cursor that was used again waited behind its own unread results](clients-reused-cursor-waits-behind-itself.md)
 - [An etcd at its quota was never compacted, so the documented cure failed](cluster-full-etcd-is-not-compacted.md)
+- [Ended queries did not leave an etcd that had reached its quota until its alarm was disarmed](cluster-full-etcd-keeps-ended-queries.md)
 - [After a power cut, a lagging member of etcd cannot start if another has passed `holdfast check-disk` and never came up](cluster-stale-member-keeps-its-slot.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
@@ -559,8 +561,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 
 ## Other promises
 - **Open:** [`EXPLAIN (TYPE VALIDATE)` passes a few statements that are then refused](clients-validate-passes-some-refusals.md)
-- **Open:** [After a restore that a coordinator slept through, a ledger in a folder can name a part of the archive that the store lacks](cluster-archive-names-a-lost-run-after-a-restore.md)
 - **Open:** [A task that crashes its worker while there is neither an owner nor a store can take more than three workers](faults-crash-that-nobody-hears-of.md)
+- **Open:** [Under heavy drains, some outputs are made again that would have been read or saved in time, which costs time](faults-early-rebuilds-in-vain.md)
+- **Open:** [Outputs are restored to a disk that has just evicted them, which costs time on a thin link](faults-restores-to-a-full-disk.md)
 - **Open:** [In the simulator, a query on a very thin link or a crowded store sometimes goes 20 s without progress](faults-simulated-query-waits-on-a-thin-resource.md)
 - **Open:** [Concurrent queries do not share their scans of row groups of only a few thousand rows, which costs time](faults-small-row-groups-not-shared.md)
 - **Open:** [The ledger keeps a binding for each restricted table that another engine has dropped, or each overwrite of its folder](growth-bindings-of-vanished-tables.md)
@@ -569,6 +572,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [Each reclaim adds a little to the CPU time of a broadcast join, so that many can pass a tight limit](promises-reclaims-still-add-cpu-time.md)
 - **Open:** [A user can exceed `queries_at_once` if a running query has had no coordinator for 40 s, or all have been restarted](promises-unclaimed-query-is-not-counted.md)
 - **Open:** [`tasks_rerun` can be too low if a query loses its owner and its workers at once](promises-unrecorded-launches.md)
+- **Open:** [A query that makes shared partial results can pass its time limit, if other viewers' rows meet one much repeated key of a joined table](reuse-shared-join-meets-a-repeated-key.md)
 - **Open:** [Among files that each have only some columns, a harmless column is taken for a restricted one](security-false-alarms-of-files.md)
 - **Open:** [A rebuild that adds a column just before a filtered one of its type locks filtered readers out, even if the next takes it back](security-false-alarms-of-rebuilds.md)
 - **Open:** [The audit line of a retryable refusal can be lost with its coordinator](security-line-of-a-use-is-lost.md)
@@ -580,7 +584,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [A grouping or join by the key that orders many small files runs in very few tasks, which costs time](tables-key-ranges-of-small-files.md)
 - **Open:** [A server catalog that is down or denies a table fails the expiries of other catalogs](writes-down-catalog-stops-upkeep.md)
 - **Open:** [A write's unused files are not deleted if their table was dropped from a REST catalog and left metadata files behind](writes-garbage-beside-stray-metadata.md)
-- **Open:** [An `UPDATE` can fail for a job if its coordinator takes over three seconds to write it to the ledger](writes-late-acceptance-meets-a-job.md)
 - **Open:** [On a REST catalog without idempotency keys, a `RENAME` that ends with `COMMIT_UNKNOWN` can keep dbt from building its model for ten minutes](writes-lost-rename-holds-back-its-source.md)
 - **Open:** [`optimize` fails with `COMMIT_CONFLICT` if a `MERGE`, `UPDATE` or `DELETE` changes one of its files meanwhile](writes-optimize-beside-merge.md)
 - **Open:** [On a REST catalog, an interrupted `RENAME` ends with `COMMIT_UNKNOWN` if another engine renames or drops the table meanwhile](writes-overtaken-rename-is-unknown.md)
@@ -604,6 +607,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [The shell drops pasted statements that follow one of its own commands](clients-paste-after-a-command.md)
 - [A write through Trino's protocol outlasted `query_max_run_time` while a table's bucket was down](clients-trino-write-outlasts-its-run-time.md)
 - [`EXPLAIN (TYPE VALIDATE)` refuses some statements that run, and passes some that are refused](clients-validate-disagrees-with-running.md)
+- [After a restore that a coordinator slept through, a ledger in a folder could name a part of the archive that the store lacked](cluster-archive-names-a-lost-run-after-a-restore.md)
 - [A coordinator whose port refused connections during a short pause was taken to have exited](cluster-closed-port-passes-for-an-exit.md)
 - [A query's time and end left out the seconds in which no coordinator ran](cluster-elapsed-time-lacks-an-outage.md)
 - [A coordinator whose first reading of the ledger's clock came late dated its queries up to 5 s early](cluster-late-clock-dates-early.md)
@@ -858,6 +862,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [A replayed `CREATE TABLE` could leave a hidden table that nobody can load, and that held up other statements](writes-hidden-table-without-metadata.md)
 - [A job's compaction committed after `auto_upkeep` had been turned off](writes-job-outlives-its-switch.md)
 - [Writes do not renew vended credentials that the store refuses](writes-keep-refused-credentials.md)
+- [An `UPDATE` could fail for a job if its coordinator took over three seconds to write it to the ledger](writes-late-acceptance-meets-a-job.md)
 - [A file that landed after its write had ended stayed for good, if sweeps failed for long and the collector then changed](writes-late-file-outlasts-failed-sweeps.md)
 - [An expiry fails for good if the storage refuses only its coordinator](writes-local-denial-fails-an-expiry.md)
 - [A coordinator that is paused for over a minute while it plans can accept a query whose files an expiry has deleted](writes-long-pause-loses-a-snapshot.md)
