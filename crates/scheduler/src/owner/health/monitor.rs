@@ -150,11 +150,12 @@ impl Monitor {
         let panelists = || panel.iter().filter_map(|&worker| Some((findings.get(&worker)?, fleet.info(worker)?.slots)));
         let Some(panel_size) = Some(panelists().count()).filter(|&count| count > 0) else { return };
         if round.compares_speed {
-            self.usual.update(panelists(), &round.panel_probes);
+            let probes = Vec::from_iter(panel.iter().filter_map(|worker| round.probes.get(worker).copied()));
+            self.usual.update(panelists(), &probes);
         }
         let judge = |(&worker, findings)| {
-            let (found, is_idle) = (fleet.health(worker).slow.unwrap_or_default(), fleet.sickness(worker).is_some());
-            let record = Record { found, lacks_cpu: fleet.lacks_cpu(worker), is_idle };
+            let (found, probe) = (fleet.health(worker).slow.unwrap_or_default(), round.probes.get(&worker).copied());
+            let record = Record { found, lacks_cpu: fleet.lacks_cpu(worker), probe };
             Some((worker, self.usual.judge(findings, fleet.info(worker)?.slots, record)?))
         };
         let slow: BTreeMap<_, _> = findings.iter().filter_map(judge).collect();

@@ -30,8 +30,8 @@ pub struct Round {
     pub panel: BTreeSet<NodeId>,
     awaited: BTreeSet<NodeId>,
     pub findings: BTreeMap<NodeId, Findings>,
-    /// The rates that the panel's probes got, without the traffic beside them.
-    pub panel_probes: Vec<LinkRates>,
+    /// The rates that the probes got, without the traffic beside them.
+    pub probes: BTreeMap<NodeId, LinkRates>,
     /// The workers whose cores are not probed since their work has shown them to be well, with the CPU percent that it got.
     shown_by_work: BTreeMap<NodeId, u8>,
     tries_peers: bool,
@@ -98,7 +98,7 @@ impl Round {
             panel,
             awaited,
             findings,
-            panel_probes: Vec::new(),
+            probes: BTreeMap::new(),
             shown_by_work,
             tries_peers,
             compares_speed,
@@ -111,7 +111,7 @@ impl Round {
         findings.speed_percent = findings.speed_percent.or(self.shown_by_work.get(&worker).copied());
         if let Some(link) = &mut findings.link {
             let (traffic, store) = (fleet.health(worker).gauges.traffic(), fleet.store_bytes_per_s(worker));
-            self.panel_probes.extend(self.panel.contains(&worker).then_some(*link));
+            self.probes.insert(worker, *link);
             link.sending += traffic.sending + store;
             link.receiving += traffic.receiving + store;
             // Uploads and busy partners also hold a probe back. A worker sends slowly only if its readers have found so too.

@@ -24,8 +24,9 @@ pub struct Record {
     pub found: Speed,
     /// Its tasks have lately had under half of the CPU time that others' have.
     pub lacks_cpu: bool,
-    /// It is set aside. So it has no traffic to show, and its probe gets no more than busy partners can spare.
-    pub is_idle: bool,
+    /// What its probe alone got. A worker has little traffic to show while it is set aside, or while its large replies are
+    /// under way. So a link is also well if its probe gets what the others' probes do.
+    pub probe: Option<LinkRates>,
 }
 
 /// The medians of the last panel whose speed was measured.
@@ -66,7 +67,7 @@ impl Usual {
         &self,
         findings: &Findings,
         slots: u32,
-        Record { found, lacks_cpu, is_idle }: Record,
+        Record { found, lacks_cpu, probe }: Record,
     ) -> Option<(Sickness, Speed)> {
         let if_under = |threshold: f64, was_slow: bool, speed: f64| {
             let threshold = if was_slow { MOST_FOR_CURE.min(threshold * CURE_FACTOR) } else { threshold };
@@ -74,10 +75,11 @@ impl Usual {
         };
         // A small machine may have a small link. A large one need not have a large link.
         let (slots, percent) = (f64::from(slots), findings.speed_percent.map_or(self.cpu_percent, f64::from));
-        let others = if is_idle { self.spare_bytes_per_s } else { self.bytes_per_s };
-        let due = (others * (slots / self.slots).min(1.0)).min(slots * ENOUGH_BYTES_PER_SLOT_S);
+        let due = |others: f64| (others * (slots / self.slots).min(1.0)).min(slots * ENOUGH_BYTES_PER_SLOT_S);
         let link = |own: fn(LinkRates) -> u64, found: f64| {
-            findings.link.map_or(1.0, |link| if_under(SLOW_LINK, found < 1.0, own(link) as f64 / due))
+            let alone = probe.map_or(0.0, |probe| own(probe) as f64 / due(self.spare_bytes_per_s));
+            let speed = |link| (own(link) as f64 / due(self.bytes_per_s)).max(alone);
+            findings.link.map_or(1.0, |link| if_under(SLOW_LINK, found < 1.0, speed(link)))
         };
         let slow_cpu = if self.cpu_percent < CROWDED_PERCENT && !lacks_cpu { SLOW_CPU_IF_CROWDED } else { SLOW_CPU };
         let speed = Speed {
@@ -92,7 +94,7 @@ impl Usual {
             let LinkRates { sending, receiving } = findings.link.filter(|_| speed.least() < 1.0)?;
             let (verb, own) =
                 if speed.sending < speed.receiving { ("sends", sending) } else { ("receives", receiving) };
-            let (own, others) = (own as f64 / 1e6, others / 1e6);
+            let (own, others) = (own as f64 / 1e6, self.bytes_per_s / 1e6);
             let message = format!("it {verb} {own:.1} MB/s, where others reach {others:.0}");
             Sickness { symptom: Symptom::Link, message }
         };
