@@ -35,6 +35,11 @@ class Request:
     def __str__(self) -> str:
         return f"{self.method} {self.path} {self.body.decode(errors='replace')}"
 
+    @property
+    def signature(self) -> str | None:
+        """That of a request to S3. It covers the method, the path, the conditions, the body and the second of sending."""
+        return next((value for value in self.headers.values() if value.startswith("AWS4-HMAC")), None)
+
     def forward(self) -> Answer:
         """It can be called at any time, and more than once."""
         with contextlib.closing(http.client.HTTPConnection(self.upstream, timeout=120)) as upstream:
@@ -56,6 +61,7 @@ class Gateway:
         self.seen: list[Request] = []
         self._rules: list[list] = []
         self._ignored: set[str] = set()
+        self._dropped: dict[str, Callable[[], bool]] = {}
         self._lock = threading.Lock()
         self._server = _Server(("127.0.0.1", 0), _Handler)
         self._server.gateway = self
@@ -84,7 +90,14 @@ class Gateway:
         with self._lock:
             self._ignored.update(words)
 
+    def drop_copies(self, request: Request, while_: Callable[[], bool]) -> None:
+        """A node sends a stalled request to S3 again, with the same signature. No rule sees those that come meanwhile."""
+        if request.signature:
+            self._dropped[request.signature] = while_
+
     def _action_for(self, request: Request) -> Action:
+        if self._dropped.get(request.signature or "", bool)():
+            return lambda _: None
         with self._lock:
             if self._ignored and any(map(str(request).__contains__, self._ignored)):
                 return Request.forward

@@ -33,7 +33,7 @@ class Catch:
 
     def _is_copy(self, request: Request) -> bool:
         """A node sends a stalled request to the store again, with the same signature. That would get past the trap."""
-        return not self._done.is_set() and self._signature is not None and self._signature == _signature(request)
+        return not self._done.is_set() and self._signature is not None and self._signature == request.signature
 
     def _carry_copy(self, request: Request) -> Answer | None:
         self._done.wait()
@@ -66,11 +66,6 @@ class Trap(Gateway):
             catch = self._catch
             if not (catch and catch.pattern.search(f"{request.method} {request.path}")):
                 return Request.forward
-            catch._signature = _signature(request)
+            catch._signature = request.signature
             self._catch, self._held = None, (*self._held, catch)
         return catch._carry
-
-
-def _signature(request: Request) -> str | None:
-    """That of a request to S3. It covers the method, the path, the conditions, the body and the second of sending."""
-    return next((value for value in request.headers.values() if value.startswith("AWS4-HMAC")), None)

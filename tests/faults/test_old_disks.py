@@ -214,10 +214,24 @@ def test_after_a_power_cut_the_logs_are_compared(third, outage, s3):
             assert_waits(check, f"to compare its log with that of {outage.current.endpoint}.")
         assert not happens(lambda: not all(check.alive for check in checks.values()), 3)
         longest = outage.check(outage.current, wait_for_all_seconds=3600)
-        first = wait_until(lambda: next((member for member in checks if not checks[member].alive), None), "a start")
+
+        def while_it_shows_its_log(probe, what):
+            """Peers believe a note that they see change, or whose member runs. This member is kept from running."""
+
+            def look():
+                nonlocal longest
+                if not longest.alive:
+                    assert longest.wait() == 0
+                    longest = outage.check(outage.current, wait_for_all_seconds=3600)
+                return probe()
+
+            return wait_until(look, what)
+
+        first = while_it_shows_its_log(lambda: next((it for it in checks if not checks[it].alive), None), "a start")
         [last] = checks.keys() - {first}
         outage.start(first, checks[first])
-        assert_waits(checks[last], "most members have longer logs")
+        while_it_shows_its_log(lambda: "most members have longer logs" in checks[last].tail(), "the last to wait")
+        assert checks[last].alive
         outage.start(outage.current, longest)
         outage.start(last, checks[last])
     for key in numbers:

@@ -97,12 +97,20 @@ class Scene(Backup):
         self.files = Path(path.removeprefix("file:")).parent
 
 
+def is_frozen(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].startswith("T")
+    return False
+
+
 def freeze_at(cluster: Cluster, gateway: Gateway, pattern: str) -> list[Request]:
     """Its coordinator is frozen as it sends such a request, which is not forwarded but put in the list."""
     kept: list[Request] = []
 
     def keep(request: Request) -> None:
         cluster.coordinators[0].freeze()
+        # It may have hedged the request before it froze.
+        gateway.drop_copies(request, while_=lambda: is_frozen(cluster.coordinators[0].pid))
         kept.append(request)
 
     gateway.on(pattern, keep)

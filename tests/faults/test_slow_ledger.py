@@ -68,8 +68,9 @@ def test_no_429_is_given_after_another_coordinator_has_said_503(new_cluster, tpc
     def put(node, query: str) -> int:
         return Client([node.url]).request("PUT", f"/v1/queries/{query}", {"sql": SQL}).status
 
-    assert 429 in [put(full, f"filler-{number}") for number in range(20)]
+    # In this order, so that the peer cannot take over the query that fills the queue.
     relay.hold()
+    assert 429 in [put(full, f"filler-{number}") for number in range(20)]
     assert [put(slow, "q"), put(full, "q"), put(full, "another")] == [503, 503, 429]
 
 
