@@ -52,6 +52,29 @@ def test_a_group_that_has_used_its_quota_waits_on_every_coordinator_until_it_has
     assert bob.result(waiting).rows == [(23,)]
 
 
+def test_a_takeover_charges_no_cpu_time_again(cluster, tmp_path):
+    security = Security(tmp_path / "security")
+    cluster.start(2, 1, **security.protect(cluster))
+    ann, bob = (cluster.client(**security.client_options(user)) for user in ("ann", "bob"))
+
+    def is_held_back() -> bool:
+        status = bob.submit(COUNT)
+        bob.cancel(status["id"])
+        return status["waiting_for"] == "admission"
+
+    endless = ann.submit(ENDLESS)["id"]
+    before = ann.wait_for(endless, lambda status: status["bill"]["core_seconds"] > 6)
+    cluster.node(before["owner"]).kill()
+    ann.wait_for(endless, lambda it: it["owner"] != before["owner"] and it["bill"]["core_seconds"] > 7)
+    ann.cancel(endless)
+    ann.wait_for(endless, lambda status: status["state"] == "cancelled")
+    wait_until(is_held_back, "the quota", interval=0.5)
+
+    all_used = cluster.workers[0].cpu_seconds()
+    (tmp_path / "limits.toml").write_text(LIMITS.format(period="1000d").replace('"1s"', f'"{int(all_used) + 2}s"'))
+    wait_until(lambda: not is_held_back(), "a quota above all that the worker has used", interval=0.5)
+
+
 def test_the_history_has_each_statements_groups(cluster, tmp_path):
     security = Security(tmp_path / "security")
     (tmp_path / "access.toml").write_text(

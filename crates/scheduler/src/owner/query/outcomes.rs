@@ -70,6 +70,7 @@ impl Query {
         let metrics = |it: &Running| believable(metrics, is_own.then(|| shared.now - it.started), age);
         if let Some((before, metrics)) = self.attempts.note_metrics(shared, id, worker, metrics) {
             self.workload.note(id.task.stage, before.metrics, metrics);
+            self.workload.note_charge(!is_own, before.metrics, metrics);
             self.speculation.note_progress(shared, id.task.stage, worker, metrics.minus(before.metrics));
             let on_worker = self.context().limits.worker_memory_bytes.map_or(0, |_| self.attempts.memory_on(worker));
             self.usages.note_report(&self.graph, &self.attempts, id.task, metrics, on_worker);

@@ -56,7 +56,8 @@ impl Query {
     pub fn report_served(&mut self, shared: &mut Shared) {
         let served = self.workload.take_served();
         shared.pressure.note_served(self.lane(), served.work_us());
-        shared.quotas.charge(shared.now, self.context(), served.cpu_us);
+        let cpu_us = self.workload.take_uncharged_cpu_us();
+        shared.quotas.charge(shared.now, self.context(), cpu_us);
     }
 
     pub(super) fn work_left_us(&self) -> u64 {

@@ -33,6 +33,8 @@ pub(super) struct Workload {
     foreseen_done_us: u64,
     lane: Lane,
     served: TaskMetrics,
+    /// The part of the CPU time in `served` that counts against quotas.
+    uncharged_cpu_us: u64,
 }
 
 /// Of all attempts of a stage, lost ones too.
@@ -66,6 +68,7 @@ impl Workload {
             foreseen_done_us: 0,
             lane: short_lane,
             served: TaskMetrics::default(),
+            uncharged_cpu_us: 0,
         }
     }
 
@@ -112,6 +115,17 @@ impl Workload {
 
     pub fn take_served(&mut self) -> TaskMetrics {
         std::mem::take(&mut self.served)
+    }
+
+    /// An adopted attempt's first report has all that it has used so far, which earlier owners have charged.
+    pub fn note_charge(&mut self, is_adopted: bool, before: TaskMetrics, now: TaskMetrics) {
+        if !is_adopted || before.cpu_us > 0 {
+            self.uncharged_cpu_us += now.minus(before).cpu_us;
+        }
+    }
+
+    pub fn take_uncharged_cpu_us(&mut self) -> u64 {
+        std::mem::take(&mut self.uncharged_cpu_us)
     }
 
     pub fn waits_for_store(&self, stage: StageId) -> bool {
