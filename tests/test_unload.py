@@ -160,6 +160,14 @@ def test_it_never_writes_among_files(exports):
     assert exports.failure(unload("SELECT 2", place)).startswith("ALREADY_EXISTS")
 
 
+@pytest.mark.parametrize("way", ["nowhere/x", "x" * 256, "new/" + "x" * 256], ids=["link", "long", "long_below_new"])
+def test_a_folder_that_cannot_be_made_is_no_outage_to_wait_for(exports, way):
+    (folder := exports.new()).mkdir(parents=True)
+    (folder / "nowhere").symlink_to(folder / "missing")
+    assert "is no folder" in exports.failure(f"EXPLAIN {unload('SELECT 1', folder / way)}")
+    assert "is no folder" in exports.failure(unload("SELECT 1", folder / way))
+
+
 def test_of_several_to_one_place_one_wins(exports):
     def attempt(number: int) -> int | None:
         try:
@@ -225,6 +233,8 @@ def test_no_rows_are_added_to_a_table_that_the_user_may_not_write(exports, table
         ("SELECT 1 AS a", "format = 'CSV', partitioned_by = ARRAY['a']", "NOT_SUPPORTED"),
         ("SELECT 1 AS a, 2 AS A", "format = 'JSON'", "two columns"),
         ("SELECT ARRAY[X'ff']", "format = 'JSON'", "array(varbinary)"),
+        ("SELECT CAST(ROW(1, 2) AS ROW(a int, a int))", "format = 'JSON'", "row(a integer, a integer)"),
+        ("SELECT ARRAY[CAST(ROW(1, 2) AS ROW(field1 int, int))]", "format = 'CSV'", "row(field1 integer, integer)"),
         ("SELECT json_array_get('[\"bare\"]', 0)", "format = 'JSON'", "not valid JSON"),
     ],
 )

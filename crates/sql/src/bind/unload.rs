@@ -3,6 +3,7 @@
 use holdfast_functions::cast::cast;
 use holdfast_functions::{Context, RowField, Type, Typed, call};
 use holdfast_plan::write::UnloadFormat;
+use itertools::Itertools;
 
 use super::Result;
 use crate::syntax::SqlError;
@@ -26,7 +27,8 @@ pub fn spelled(value: Typed, format: &UnloadFormat, context: &Context, span: Spa
     })
 }
 
-/// The same type, with text for each part that JSON lacks. `None` if it has bytes, which need not be text.
+/// The same type, with text for each part that JSON lacks. `None` if it has bytes, which need not be text,
+/// or a row with two fields of one name, of which a reader would keep one.
 fn fit_for_json(ty: &Type) -> Option<Type> {
     Some(match ty {
         Type::Varbinary => return None,
@@ -37,7 +39,9 @@ fn fit_for_json(ty: &Type) -> Option<Type> {
                 let name = field.name.clone().unwrap_or_else(|| format!("field{position}"));
                 Some(RowField { name: Some(name), ty: fit_for_json(&field.ty)? })
             };
-            Type::Row(fields.iter().enumerate().map(named).collect::<Option<_>>()?)
+            let fields = fields.iter().enumerate().map(named).collect::<Option<Vec<_>>>()?;
+            fields.iter().map(|field| &field.name).all_unique().then_some(())?;
+            Type::Row(fields.into())
         }
         Type::Boolean | Type::Varchar(_) | Type::Json => ty.clone(),
         _ if ty.is_numeric() => ty.clone(),

@@ -13,6 +13,8 @@
 mod commit;
 mod folder;
 
+use std::path::Path;
+
 use async_trait::async_trait;
 use holdfast_connector::{ColumnDefinition, Layout, Request, TableDefinition, Unload};
 use holdfast_functions::Type;
@@ -31,6 +33,8 @@ use crate::{Catalogs, Matters, TableName};
 
 /// A bucket copies each file in one request, which must not take long.
 const FILE_BYTES: u64 = 128 << 20;
+/// The longest name on Linux's file systems.
+const NAME_BYTES: usize = 255;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Export {
@@ -48,19 +52,21 @@ impl Catalogs {
         if folder.has_empty_segment() {
             return Err(invalid("the place of an UNLOAD must not have two slashes in a row"));
         }
+        if path_of(&folder).is_some_and(|path| path.iter().any(|name| name.len() > NAME_BYTES)) {
+            return Err(invalid(format!("{folder} is no folder, since it has a name of over {NAME_BYTES} bytes")));
+        }
         self.check_may_name(&nameless, &folder, matters).await?;
         if folder::is_staged(&folder.path) {
             return Err(invalid(format!("{folder} is where an UNLOAD stages its files")));
         }
         let (catalogs, own) = (self.clone(), folder.clone());
         let look = move || {
-            let has_file_in_way =
-                path_of(&own).is_some_and(|path| path.ancestors().any(|it| it.exists() && !it.is_dir()));
+            let has_file_in_way = path_of(&own).is_some_and(|path| path.ancestors().any(is_in_way));
             Ok((has_file_in_way, catalogs.open_folder_above(&own)))
         };
         let (has_file_in_way, landmark) = on_disk(look).await?;
         if has_file_in_way {
-            return Err(invalid(format!("{folder} is no folder")));
+            return Err(invalid(format!("{folder} is no folder, and cannot become one")));
         }
         let export = Export { place, extension: extension(&unload) };
         export.check_empty(self.storage()).await?;
@@ -71,6 +77,11 @@ impl Catalogs {
         layout.spec.landmark = landmark.map(|path| path.to_string_lossy().into_owned());
         Ok(Plan { intent: Intent { operation: Operation::Unload(export), ..intent }, layout: Some(layout) })
     }
+}
+
+/// Whether no folder can be made at this path: it is a file, or a link that leads nowhere.
+fn is_in_way(path: &Path) -> bool {
+    path.symlink_metadata().is_ok() && !path.is_dir()
 }
 
 fn extension(unload: &Unload) -> String {
