@@ -345,6 +345,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [On SeaweedFS a dropped column's values came back in a new column, and a renamed one was NULL](writes-seaweedfs-forgets-mapped-names.md)
 - [With SeaweedFS's catalog a view that was being created or renamed was read as an empty table](writes-seaweedfs-view-read-as-a-table.md)
 - [Spark's changelog showed no deletes for a `TRUNCATE` in format version 1](writes-truncate-of-version-1.md)
+- [`UNLOAD` wrote a row with two fields of one name as a JSON object with a repeated key](writes-unload-repeats-a-key.md)
 
 ## Security
 - **Open:** [A rule does not follow a file to a second table if it lies outside the restricted table's folder, or if a very large table has it without a sign](security-files-shared-outside-a-folder.md)
@@ -557,6 +558,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [An expiry can take minutes while its coordinators are lost every few seconds](writes-expiry-starts-its-check-anew.md)
 - [A write to a warehouse that may only be read was committing for ever if one read of its log failed](writes-failed-look-after-a-denial.md)
 - [A write to a warehouse whose bucket may only be read was committing for ever](writes-read-only-warehouse.md)
+- [An `UNLOAD` to a folder that cannot be made was tried again and again](writes-unload-waits-for-an-impossible-folder.md)
 - [A write with a request that is unaccounted for waits without end while its catalog takes no change](writes-wait-without-end.md)
 
 ## Other promises
@@ -566,6 +568,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - **Open:** [Outputs are restored to a disk that has just evicted them, which costs time on a thin link](faults-restores-to-a-full-disk.md)
 - **Open:** [In the simulator, a query on a very thin link or a crowded store sometimes goes 20 s without progress](faults-simulated-query-waits-on-a-thin-resource.md)
 - **Open:** [Concurrent queries do not share their scans of row groups of only a few thousand rows, which costs time](faults-small-row-groups-not-shared.md)
+- **Open:** [After a takeover, a query's bill can count the work of a running task twice](faults-takeover-bills-twice.md)
 - **Open:** [The ledger keeps a binding for each restricted table that another engine has dropped, or each overwrite of its folder](growth-bindings-of-vanished-tables.md)
 - **Open:** [A flood's refusal is 503 in place of 429 if one user has more than 64 MiB of requests waiting for 10 s](promises-long-flood-gets-503.md)
 - **Open:** [Queries that come to several coordinators within a second can exceed `queries_at_once`](promises-queries-that-start-together.md)
@@ -739,6 +742,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md), or says w
 - [An ended query had no audit line for as long as its owner alone was without the store](promises-storeless-owner-keeps-ended-queries.md)
 - [A flood of joins with a catalog that hangs holds up the joins of other catalogs](promises-stuck-joins-hold-up-other-joins.md)
 - [Joins with a catalog that hangs took all of a user's planning threads](promises-stuck-joins-take-all-threads.md)
+- [A takeover charged a query's running tasks to its CPU quota again](promises-takeover-charges-a-quota-twice.md)
 - [A takeover forgot what finished tasks had used, so a query passed its limit and completed](promises-takeover-forgets-usage.md)
 - [A query's scanned bytes and CPU time can be undercounted if it loses its coordinator and its workers at once](promises-takeover-misses-recent-usage.md)
 - [A takeover put a waiting query behind all that its user had sent later](promises-takeover-reorders-queue.md)
