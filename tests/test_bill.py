@@ -40,6 +40,8 @@ def test_each_kind_of_machine_has_its_price(new_cluster, tpch):
 
     def is_priced_by_kind() -> bool:
         total = client.request("GET", "/v1/cluster/trends").json()["periods"][0]["total"]
+        if "paid_slots" not in total:  # Nothing has been sampled yet.
+            return False
         slots = total["paid_slots"] + 2 * total["on_demand_slots"]
         return total["on_demand_slots"] > 0 and total["cost"] == pytest.approx(slots * total["observed_seconds"], 0.02)
 

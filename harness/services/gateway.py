@@ -37,7 +37,7 @@ class Request:
 
     @property
     def signature(self) -> str | None:
-        """That of a request to S3. It covers the method, the path, the conditions, the body and the second of sending."""
+        """That of a request to S3. It covers the method, the path, the conditions, the body and the time."""
         return next((value for value in self.headers.values() if value.startswith("AWS4-HMAC")), None)
 
     def forward(self) -> Answer:
@@ -91,7 +91,7 @@ class Gateway:
             self._ignored.update(words)
 
     def drop_copies(self, request: Request, while_: Callable[[], bool]) -> None:
-        """A node sends a stalled request to S3 again, with the same signature. No rule sees those that come meanwhile."""
+        """A node sends a stalled request to S3 again, with the same signature. No rule sees such copies."""
         if request.signature:
             self._dropped[request.signature] = while_
 

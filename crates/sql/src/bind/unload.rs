@@ -41,7 +41,7 @@ fn fit_for_json(ty: &Type) -> Option<Type> {
             };
             let fields = fields.iter().enumerate().map(named).collect::<Option<Vec<_>>>()?;
             fields.iter().map(|field| &field.name).all_unique().then_some(())?;
-            Type::Row(fields.into())
+            Type::Row(fields)
         }
         Type::Boolean | Type::Varchar(_) | Type::Json => ty.clone(),
         _ if ty.is_numeric() => ty.clone(),
