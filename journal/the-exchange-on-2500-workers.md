@@ -64,5 +64,5 @@ Each is within 1.06 of calm, where the aims are 1.10 and 1.15. But it is one run
 ## What is left
 - The machines were 60% busy in the shuffle, and a third of that was outside the workers. Each machine opened 800 connections a second, since small workers keep few open.
 - About 5% of the workers were set aside at any time on the first visit. The simulator showed one cause: a worker whose first large replies are under way has no traffic to add to its probe.
-  A link now also counts as well if its probe gets what the others' probes do. In `fleet-stays-for-a-shuffle.txt`, 8 of 20 seeds had set a sound worker aside, and now none of 60 does. That has not run on real machines.
+  A link now also counts as well if its probe gets what the others' probes do. In `fleet-stays-for-a-shuffle.txt`, 9 of 20 seeds had set a sound worker aside, and now none of 60 does. That has not run on real machines.
 - Why the broadcast takes three times as long on 2,500 workers was not sought.

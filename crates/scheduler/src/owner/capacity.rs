@@ -94,6 +94,8 @@ impl Capacity {
         }
         let has_queue = backlog > served * f64::from(STANDING_SECONDS);
         self.grace_s = if has_queue { self.grace_s.saturating_sub(1) } else { 0 };
+        // New queries whose bytes say nothing of their work are hardly in the backlog, but they are in the urgent work.
+        let has_queue = has_queue || sample.urgent > served * f64::from(STANDING_SECONDS);
         // While a slot is free, what is left of a query waits for its own earlier stages and not for a worker.
         let is_saturated = has_queue && (sample.attempts >= slots || sample.store_is_limit);
         self.saturated_s = if is_saturated { self.saturated_s + 1 } else { 0 };
