@@ -1,1 +1,1 @@
-"""Benchmarks. Each checks every answer that it times. docs/benchmarks.md says how to run them."""
+"""Benchmarks. Each checks every answer that it times. docs/internals/benchmarks.md says how to run them."""

@@ -82,7 +82,9 @@ MODULES = (
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="scripts/bench", description="Holdfast's benchmarks: see docs/benchmarks.md.")
+    parser = argparse.ArgumentParser(
+        prog="scripts/bench", description="Holdfast's benchmarks: see docs/internals/benchmarks.md."
+    )
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
     for module in MODULES:
         module.add_commands(commands)

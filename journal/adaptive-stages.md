@@ -9,7 +9,7 @@ guess can be far off. And a successor must carry on with the very plan that the 
 
 ## Options
 1. **Let DataFusion plan for N partitions, and cut at its exchanges.** Least code. Its operators then count on siblings
-   in the same process, which is where most of the [known traps](../docs/planning.md) come from. Not built.
+   in the same process, which is where most of the [known traps](../docs/internals/planning.md) come from. Not built.
 2. **Plan everything at acceptance, from guesses.** One ledger write. A wrong broadcast fails the query. Not built.
 3. **Plan for one partition, and cut a step at a time.** Built.
 

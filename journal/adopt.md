@@ -5,11 +5,11 @@ A cluster that starts on a copy of its ledger and store cannot know whether it w
 
 | mechanism | for | what it missed |
 |---|---|---|
-| A chain of stamps, in the store and the ledger | An old copy of the store; a client that fails over to a copy | [A copy that was made after the client last asked](bugs/clients-python-fails-over-to-a-copy.md) |
-| The preparing coordinator's id in the names of manifest lists | A copy's collector beside the original's commit | [A copy that was made after the write was prepared](bugs/writes-copy-of-a-committing-write.md) |
+| A chain of stamps, in the store and the ledger | An old copy of the store; a client that fails over to a copy | [A copy that was made after the client last asked](bugs/clients/clients-python-fails-over-to-a-copy.md) |
+| The preparing coordinator's id in the names of manifest lists | A copy's collector beside the original's commit | [A copy that was made after the write was prepared](bugs/writes/writes-copy-of-a-committing-write.md) |
 | A collector's marker in the write's folder | The same race, the other way round | Storage that refuses the marker |
 
-Besides, every commit and every worker's link rewrote the object `cluster/sequence`, [which Google Cloud Storage throttles](bugs/writes-sequence-number-is-throttled.md).
+Besides, every commit and every worker's link rewrote the object `cluster/sequence`, [which Google Cloud Storage throttles](bugs/writes/writes-sequence-number-is-throttled.md).
 
 ## What was chosen
 The ledger records an id and a location, and elsewhere the cluster starts only after `holdfast adopt`. None of the other options below was built.
@@ -48,6 +48,6 @@ A raise now costs a listing in place of a read, and a batch of deletions every t
 Less code was expected, and that was wrong: the crates lost 616 lines of source and gained 742, since the command and its refusals are new.
 
 ## What the first version got wrong
-- The marker also guarded a clone at the very same location, for writes that were not prepared yet. Nothing forces `adopt` there, so [the marker is back](bugs/writes-undeclared-clone-deletes-files.md).
+- The marker also guarded a clone at the very same location, for writes that were not prepared yet. Nothing forces `adopt` there, so [the marker is back](bugs/writes/writes-undeclared-clone-deletes-files.md).
 - The stamps were a compare-and-swap, and the number that a start confirmed in the ledger was a maximum. So two coordinators that started within one round trip, on two copies of a store with
-  one URL, could both pass. A start now [begins a generation](bugs/faults-two-starts-with-one-url.md), which is a compare-and-swap again.
+  one URL, could both pass. A start now [begins a generation](bugs/recovery/faults-two-starts-with-one-url.md), which is a compare-and-swap again.

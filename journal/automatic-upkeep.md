@@ -64,5 +64,5 @@ Five tables, in a warehouse and through REST, each had a writer that kept a mode
 The age was 3 s, and one of three coordinators was killed or frozen every 20 s. In two runs of three minutes, before and after the fixes below, no answer was wrong, no file was missing, and no statement failed but for a snapshot that had expired before it was sent.
 Then 20 statements were each held at their commit while each kind of job ran, and none failed.
 
-Three faults were found by reading, and then shown: [an age that counted from the commit](bugs/writes-job-expires-what-was-just-current.md), [a compaction that outlived its switch](bugs/writes-job-outlives-its-switch.md),
-and [a late acceptance](bugs/writes-late-acceptance-meets-a-job.md). For the last, a compaction could give way to any coordinator that is silent. One frozen peer would then stop all compactions, so the statement looks again instead, and the compaction vetoes what the silent one has under way.
+Three faults were found by reading, and then shown: [an age that counted from the commit](bugs/writes/writes-job-expires-what-was-just-current.md), [a compaction that outlived its switch](bugs/writes/writes-job-outlives-its-switch.md),
+and [a late acceptance](bugs/writes/writes-late-acceptance-meets-a-job.md). For the last, a compaction could give way to any coordinator that is silent. One frozen peer would then stop all compactions, so the statement looks again instead, and the compaction vetoes what the silent one has under way.

@@ -1,7 +1,7 @@
 # Tying access rules to tables and columns
 **Problem.** Rules go by names, and names change. Three guards each knew of one case: Holdfast's own rename of a masked table, a renamed masked column, and a reused name in an Iceberg table.
-An independent test got round them in seven ways of plain use ([tables](bugs/security-renamed-table-sheds-its-rule.md), [columns](bugs/security-renamed-column-is-not-hidden.md),
-[views and folders](bugs/security-names-shift-without-a-schema.md), [positions](bugs/security-mask-by-position.md)). The other options below were reasoned about, and not built.
+An independent test got round them in seven ways of plain use ([tables](bugs/security/security-renamed-table-sheds-its-rule.md), [columns](bugs/security/security-renamed-column-is-not-hidden.md),
+[views and folders](bugs/security/security-names-shift-without-a-schema.md), [positions](bugs/security/security-mask-by-position.md)). The other options below were reasoned about, and not built.
 
 ## What is remembered
 | option | |
@@ -42,9 +42,9 @@ Most of their bugs had one of three causes.
 
 | cause | now |
 |---|---|
-| The past was looked up by name, apart from the pin or the plan | It goes by [the id of the table that was met](bugs/security-check-and-act-meet-different-tables.md). |
-| Any other name of the same id was taken for a former one | [Second names](bugs/security-second-name-is-taken-for-a-rename.md) are told from those that were left. |
-| Nothing bounded a binding, or their number | [Names that the rules treat alike](bugs/security-binding-outgrows-the-ledger.md) are thinned, and [dropped tables](bugs/growth-bindings-of-vanished-tables.md) forgotten sooner. |
+| The past was looked up by name, apart from the pin or the plan | It goes by [the id of the table that was met](bugs/security/security-check-and-act-meet-different-tables.md). |
+| Any other name of the same id was taken for a former one | [Second names](bugs/security/security-second-name-is-taken-for-a-rename.md) are told from those that were left. |
+| Nothing bounded a binding, or their number | [Names that the rules treat alike](bugs/security/security-binding-outgrows-the-ledger.md) are thinned, and [dropped tables](bugs/growth-bindings-of-vanished-tables.md) forgotten sooner. |
 
 Each change that took away a false alarm opened a hole in its first version, which the second test found: a renamed column passed for a replaced one, a planned drop for one that was made,
 and a rule that never decided for one that was moved. An exception now needs a fact that only the harmless case has.

@@ -33,7 +33,7 @@ With those, the scheduler of `8a86cb85` rebuilds intact outputs in `few-readers-
 | Ask the store at once for a slow holder's outputs if they are up to 32 | One seed of five still made 6,356 requests where 5,000 are allowed, and with twice the reader's window 5,306. It is now that window. |
 
 ## Readers that outlast their workers
-Those rules still let [the last readers stand still](bugs/faults-readers-starve-beside-restores.md). Three more mend that:
+Those rules still let [the last readers stand still](bugs/recovery/faults-readers-starve-beside-restores.md). Three more mend that:
 
 | rule | where |
 |---|---|
@@ -60,7 +60,7 @@ In the last row, restores alone would take all of every link.
 | One reader on every worker | 0 to 3 finished. |
 
 ## What is left
-[Neighbours in a bundle share a restore's request](bugs/faults-last-readers-outlast-their-workers.md). For outputs that were saved one by one, a store must still serve as many requests in a worker's life as the stage has outputs.
+[Neighbours in a bundle share a restore's request](bugs/recovery/faults-last-readers-outlast-their-workers.md). For outputs that were saved one by one, a store must still serve as many requests in a worker's life as the stage has outputs.
 
 ## The largest query on one machine
 TPC-H at scale 1, on 16 workers with disks of 192 MB, no caches and links of 1.4 or 2 MiB/s, and a store that serves 50 requests a second for outputs.
@@ -75,7 +75,7 @@ Churn is `large-fleet-storm`, the loss of the owner, and 45 s without two of the
 | | `d9ff3d8a` | None | No result: the store's proxy failed at about 350 s, with 86% of the tasks done | | |
 | | `d9ff3d8a` | Seed 201 | 1,209 s | 0 | 334 |
 | | `d9ff3d8a` | Seed 202 | 1,250 s | 0 | 218 |
-| | `d9ff3d8a` | Seed 203 | **[Stopped after 1,500 s](bugs/faults-last-readers-outlast-their-workers.md)** | 0 | 296 |
+| | `d9ff3d8a` | Seed 203 | **[Stopped after 1,500 s](bugs/recovery/faults-last-readers-outlast-their-workers.md)** | 0 | 296 |
 | | `8a86cb85` | Seed 201 | Stopped after 1,050 s | 3,478 | 4,621 |
 
 The answers of `d9ff3d8a` were right. It got through the scans more slowly than `8a86cb85` in all three pairs, also without churn. We do not know why.
@@ -87,7 +87,7 @@ The machine was shared with builds and other tests, at a load of 40 to 500 on 32
 
 | build | seed | outcome | seconds | times calm | workers gone | outputs lost unsaved | saved ones given up | rebuilds |
 |---|---|---|---|---|---|---|---|---|
-| `71aa7ecf` | calm | Right | 528 | | 0 | [88](bugs/faults-slow-holder-loses-its-outputs.md) | 0 | 191 |
+| `71aa7ecf` | calm | Right | 528 | | 0 | [88](bugs/recovery/faults-slow-holder-loses-its-outputs.md) | 0 | 191 |
 | | 301 | Right | 1,110 | 2.1 | 186 | 19 | 0 | 49 |
 | | 302 | Right | 1,287 | 2.4 | 216 | 26 | 0 | 67 |
 | | 303 | **Stopped** at our limit, with 1,724 of 1,725 tasks done | 1,501 | 2.8 | 250 | 31 | 0 | 84 |
@@ -102,7 +102,7 @@ The machine was shared with builds and other tests, at a load of 40 to 500 on 32
 A rebuild is an attempt, so a task that is made again in pieces counts several times. Each run with a seed had one takeover. The limit is now 2,400 s.
 
 On `71aa7ecf` the scans take nearly twice their calm time. The rest of the time goes to the last readers: their tasks take 40 to 120 s over these links, where a worker lasts 96 s.
-Seed 302 showed two congested stages that each ran on the same half of the workers, and [they now share it](bugs/faults-last-readers-outlast-their-workers.md).
+Seed 302 showed two congested stages that each ran on the same half of the workers, and [they now share it](bugs/recovery/faults-last-readers-outlast-their-workers.md).
 The four runs of `a645a251`, a release build with that change, ran side by side on 14 shared cores.
 
 ## A fault test whose scene changed

@@ -46,7 +46,7 @@ The scans and their filters come from a copy of the plan that has had only the r
 counted as unfiltered. But the copies of a `WITH` query share their scans' names, so a filtered copy hid one whose `count(*)` was taken from metadata, and the statement committed a stale count.
 The filters are kept in the intent with the engine's version, and any other version does without them.
 A scan that only finds rows to change ignores deletes from other files, or nearly all concurrent `DELETE`s would fail. The simulator runs the same list of checks against a model of
-rows, and misses each one that is switched off (docs/simulator.md).
+rows, and misses each one that is switched off (docs/internals/simulator.md).
 
 ## One Puffin file for each vector
 A task's vectors first shared a file, as Spark's do. Then a later `DELETE` replaced one of three, and `expireSnapshots()` of Iceberg's Java library deleted the file with the other two.

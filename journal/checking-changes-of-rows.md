@@ -47,7 +47,7 @@ Want of CPU is their likely cause, but that run was not repeated with more. Nor 
   the reads. That was found by reading the code, and its gain was not measured.
 - Not mended: one table takes one commit at a time on each coordinator, and a change of rows takes about a dozen round trips. With 47 waiting, a starved store and owners that lasted 20 s, the table made one commit
   in about six seconds, and a write waited ten minutes.
-- Not mended: while workers keep being lost, a query on an overwritten file made up to 344 attempts, which slows all others. That was [mended later](bugs/faults-bad-file-fails-late-under-takeovers.md).
+- Not mended: while workers keep being lost, a query on an overwritten file made up to 344 attempts, which slows all others. That was [mended later](bugs/recovery/faults-bad-file-fails-late-under-takeovers.md).
 - Not mended: an expiry took 50 s in a siege, where 30 are allowed. It twice waits for all submissions under way, and those through the check's REST catalog then took over 8 s.
 
 **Not explained:** the audit log could not be read during the attacker's siege. The check did not record why, and now does.
@@ -89,8 +89,8 @@ The failed hour also had 11 time-outs and too few expired snapshots. Those are n
 
 | violations | cause |
 |---|---|
-| Six late writes, and a late line in the audit log | [They were queued at the coordinator whose store stalled](bugs/faults-queue-stays-with-a-cut-off-owner.md). The first guess, a row of time-outs within the commit, was wrong: their status said `admission`. |
-| Four late expiries | Their status said `committing`, and [an expiry waits for every submission](bugs/writes-expiry-awaits-every-submission.md). A test shows that wait; the record does not say which submission each waited for. |
+| Six late writes, and a late line in the audit log | [They were queued at the coordinator whose store stalled](bugs/recovery/faults-queue-stays-with-a-cut-off-owner.md). The first guess, a row of time-outs within the commit, was wrong: their status said `admission`. |
+| Four late expiries | Their status said `committing`, and [an expiry waits for every submission](bugs/writes/writes-expiry-awaits-every-submission.md). A test shows that wait; the record does not say which submission each waited for. |
 | Three private names | They were of two creations that were taken over while they committed, and then failed with `ALREADY_EXISTS`. docs/writes.md lets such names stay for an hour or two. The check spares such a write's files, but not its names. |
 | The audit log unread in the attacker's siege | The read broke off 21 s into the next siege, which stalls the store of the coordinator that it had asked. It was due 12 s before that siege. Why it was so slow is not known. |
 | A `DROP` that took 33 s in the attacker's siege | Four of its submissions passed the client's 8 s, as did others through the REST catalog then. Why is not known. |
@@ -106,18 +106,18 @@ Each had 600 s of churn and the sieges, on 14 cores of a shared machine whose lo
 | seed | violations | cause |
 |---:|---|---|
 | 47002 | Nine statements did not find a view | [The gateway replayed two requests of an earlier `DROP`](bugs/writes-replayed-drop-takes-the-next-table.md), which hid the view until a sweep. That stays open, and can fail any harsh run. |
-| 47002 | The audit log was read in seven sieges of eight | [Every read took 13 to 25 s](bugs/security-audit-log-is-read-slowly.md), and one ran into the next siege. Mended since. |
-| 50901 | One submission got 403, which two checkers count | [Its coordinator alone was refused, and then the store went down](bugs/promises-denial-is-final-in-an-outage.md). Mended since. |
+| 47002 | The audit log was read in seven sieges of eight | [Every read took 13 to 25 s](bugs/security/security-audit-log-is-read-slowly.md), and one ran into the next siege. Mended since. |
+| 50901 | One submission got 403, which two checkers count | [Its coordinator alone was refused, and then the store went down](bugs/recovery/promises-denial-is-final-in-an-outage.md). Mended since. |
 
 Neither run had a late statement, a late expiry or a private name, as earlier ones with these seeds had. The check was not changed.
 
-A fresh seed, 61733, ran on `76d68f35` beside the tests. It **failed** for [one slow expiry](bugs/writes-expiry-starts-its-check-anew.md).
+A fresh seed, 61733, ran on `76d68f35` beside the tests. It **failed** for [one slow expiry](bugs/writes/writes-expiry-starts-its-check-anew.md).
 
 ## The hour of `41e9b630`
 Seed 81004 had 8 cores, which builds, tests and a harsh run also used, at a load of 100 to 330 on the machine's 32. It **failed**: 80 reads and 12 expiries took over 180 s, and it made 36 compactions of the 60 required, and expired 109 snapshots of 300.
 All but two of the slow reads began in two spans of 13 and 8 minutes, when the load was highest, and many ran hundreds of tasks again. That points to a lack of CPU, and does not prove it. No other checker failed.
 
-Seed 81005, on `b8157cb7`, had 12 cores beside the tests, at a load of 50 to 300. No read was late, and no unused file stayed. It **failed** for [two slow expiries](bugs/writes-expiry-starts-its-check-anew.md).
+Seed 81005, on `b8157cb7`, had 12 cores beside the tests, at a load of 50 to 300. No read was late, and no unused file stayed. It **failed** for [two slow expiries](bugs/writes/writes-expiry-starts-its-check-anew.md).
 
 ## The changes to the checkers since 0.2
 - **Looser than it had to be, and mended:** where a statement of a race had ended unknown, each name could be explained by another order. So a rename could lose its table under both names

@@ -25,7 +25,7 @@ The old rule listed the endings that are Parquet and passed over the rest, so Sp
 the other way round: a file is data unless it is known not to be, and if it is not Parquet the query fails and names it.
 The price is that `logo.png` in a table is an error. `a.parquet.bak` would be counted twice by the new rule and left
 out by the old, so it is refused. The log of Spark's streaming sink is followed, and Hive's ACID folders are refused.
-Databricks' `_committed_*` files were passed over at first, and are [now followed](bugs/known-08-databricks-and-large-integers.md).
+Databricks' `_committed_*` files were passed over at first, and are [now followed](bugs/tables/known-08-databricks-and-large-integers.md).
 
 The tests write these files with pyarrow, imitating Spark's marks and log. No real Spark runs in them.
 

@@ -27,9 +27,9 @@ the second at most three, and all catalogs are asked at once. A load that began 
 ## A table that cannot be checked
 Passing over a denied table deleted its files. No rule can tell garbage from the files of a table that we may not see, since that table's `write.data.path` may be any folder. So one unreadable table
 stops all deletion but that of unpublished files, the error names it, and the operator can vouch for it with `--assume-unshared`. That is a real price in a catalog with mixed rights. It is paid in space and in an error, where the old rule was paid in rows.
-The one exception is a table that [was last changed before the files were made](bugs/writes-unreadable-table-stops-deletion.md).
+The one exception is a table that [was last changed before the files were made](bugs/writes/writes-unreadable-table-stops-deletion.md).
 
-A manifest that is *missing* is such an obstacle [only if it may come back](bugs/writes-importer-on-an-unmounted-disk.md).
+A manifest that is *missing* is such an obstacle [only if it may come back](bugs/writes/writes-importer-on-an-unmounted-disk.md).
 
 That rule stopped too much: a stale entry in a catalog, a damaged table in a warehouse. Exempting each kind lost files instead, as it did for folders of tables. So each exemption now rests on evidence in the storage,
 which `gate/claim.rs` lists. The most useful is that a table's manifests lie in one folder, and that a commit lists the files which it removes. All those manifests together name a superset of what a lost part named.

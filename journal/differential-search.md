@@ -6,7 +6,7 @@ Those ran on tiny tables, or on splits so small that a top N's threshold never r
 looks the same whether or not it has reached the code. `EXPLAIN ANALYZE` did not show skipped pages, Bloom filters, late decoding,
 dictionary paths, reordered conditions, or a partial aggregate that gives up.
 
-So each such optimization has [a name, a count and a switch](../docs/optimizations.md), and the search fails if a count stays at zero.
+So each such optimization has [a name, a count and a switch](../docs/internals/optimizations.md), and the search fails if a count stays at zero.
 
 ## How code finds its switch
 | option | |

@@ -31,7 +31,7 @@ dropping that. But the rename is as unconditional as the drop, so it only moves 
 the ledger just before sending, and [say what is left](../docs/writes.md#where-rest-allows-less). Our
 [own catalog](warehouse.md) has no such hole.
 
-That was wrong: a rename has a condition on its destination, and [the protocol](bugs/writes-04-verdicts-by-guess.md) now rests on it.
+That was wrong: a rename has a condition on its destination, and [the protocol](bugs/writes/writes-04-verdicts-by-guess.md) now rests on it.
 
 ## How we know
 The simulator's catalog loses answers and carries out requests late. 3,000 seeds of the usual mix and 1,000 of coinciding

@@ -72,7 +72,7 @@ Repeating the suite found little: each race showed in one run of hundreds. Three
 | Waits poll without a pause | A query that waited for its user's previous one, which had ended but still had its place |
 | Nodes stall for up to 40 ms around system calls, through `LD_PRELOAD` | A worker that read nothing ahead, because it counted as a laggard |
 
-The last was [the engine's doing](bugs/faults-idle-worker-beats-late.md).
+The last was [the engine's doing](bugs/recovery/faults-idle-worker-beats-late.md).
 
 ## Wrong guesses
 - I expected the first run of the 99 TPC-DS queries and of the lineage tests to fail in many places. All 167 passed.

@@ -1,7 +1,7 @@
 # Fetching is the worker's job
 
 ## The problem
-Every figure so far came from tables that fit the caches. On the [cold rig](../docs/benchmarks.md#cold-queries), TPC-H SF100
+Every figure so far came from tables that fit the caches. On the [cold rig](../docs/internals/benchmarks.md#cold-queries), TPC-H SF100
 took 176 s on 16 VMs whose store could deliver its bytes in 51 s. An independent study of the same engine had found scan tasks
 computing for 13% of the time that they held a slot, and single stalled reads that cost 11 s.
 

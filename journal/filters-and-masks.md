@@ -6,7 +6,7 @@ Every way to learn of a table other than by scanning it is a way round a filter,
 | option | |
 |---|---|
 | Pin a made-up view in the table's place | Least code, but `SHOW CREATE TABLE`, `DESCRIBE`'s comments and `LIKE` would see a view, and the rule would be pasted into a text. Not built. |
-| A filter and a projection over the scan | The reader's `CAST(name AS bigint)` can run first, and its error quotes a hidden row. Views had [that hole](bugs/security-01-view-leaks-rows.md). Not built. |
+| A filter and a projection over the scan | The reader's `CAST(name AS bigint)` can run first, and its error quotes a hidden row. Views had [that hole](bugs/security/security-01-view-leaks-rows.md). Not built. |
 | **The same behind the barrier of views** | Chosen. `has_barrier` already turns off plans, figures, the details of errors and all reuse, and only comparisons on copied columns cross. |
 
 The price is that these users have no `EXPLAIN`, no details in errors and no reuse, even if the table has masks alone.

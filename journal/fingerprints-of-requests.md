@@ -1,7 +1,7 @@
 # Recognizing a write whose id the ledger has forgotten
 
 ## The problem
-A restore forgets the latest queries, and their clients send them again. [An `INSERT` then ran twice](bugs/writes-backup-forgets-an-id.md). Only its table is newer than the backup.
+A restore forgets the latest queries, and their clients send them again. [An `INSERT` then ran twice](bugs/writes/writes-backup-forgets-an-id.md). Only its table is newer than the backup.
 
 ## What was chosen
 Each snapshot's summary has `holdfast.request`: a digest of the ledger's pairing, the id, the user, the session and the SQL, and the time of the acceptance on the ledger's clock.

@@ -10,7 +10,7 @@ branch. Its 56 branch was cut on 2026-11-03, and few later fixes were carried ba
 | Push no threshold where keys nest | Avoids a shape, and loses the scan's skipping for it |
 | Give the filter the keys' columns as its children, in place of the keys | Right, but the pushdown could no longer see that a key is random |
 | Compute the keys beneath the top N, in each task | Written first. It mends the pushdown, but the final top N still draws a random key anew. |
-| **Compute the keys in the planner, beneath the partial top N** | Chosen. A full sort already did so. It mends [the lost rows](bugs/exec-top-n-by-nested-keys-loses-rows.md) and [a biased sample](bugs/exec-random-top-n-is-biased.md), and computes each key once. |
+| **Compute the keys in the planner, beneath the partial top N** | Chosen. A full sort already did so. It mends [the lost rows](bugs/sql/exec-top-n-by-nested-keys-loses-rows.md) and [a biased sample](bugs/sql/exec-random-top-n-is-biased.md), and computes each key once. |
 
 The test checks that the threshold still reaches the scan. No time was measured. One thing is lost: the few rows that are
 kept for reuse beneath a top N now include its computed keys, so they do not serve a query with other keys.
@@ -20,7 +20,7 @@ kept for reuse beneath a top N now include its computed keys, so they do not ser
 |---|---|
 | Logical rules | Those in `RULES` of `crates/sql/src/optimize/mod.rs`, some behind `optimize/patches/`. Not their SQL planner, type coercion or decorrelation. |
 | Physical planning | The planner for one partition, `remove_unnecessary_projections`, and in each task the pushdown of dynamic filters. No rule on sorts, limits, distribution or statistics. |
-| Operators | Projection, filter, limit, top-k, unnest, series, the rounds of a recursion, nested loop, cross and `ASOF` joins, hash joins within one task, the sort-merge join of a huge key, and aggregates that [ours](../docs/planning.md#which-operators-are-ours) do not take |
+| Operators | Projection, filter, limit, top-k, unnest, series, the rounds of a recursion, nested loop, cross and `ASOF` joins, hash joins within one task, the sort-merge join of a huge key, and aggregates that [ours](../docs/internals/planning.md#which-operators-are-ours) do not take |
 | Expressions | Comparisons, `AND`, `OR`, `CASE`, `IN`, `LIKE`, some casts, the simplifiers, pruning predicates, and their protobuf encoding. Nearly all functions are ours. |
 | Accumulators | `count`, `min`, `max`, some of `sum` and `avg`, and the table of groups for keys that we do not pack |
 | Arrow | Selection, comparison, sort and cast kernels, the row format, IPC |
@@ -38,7 +38,7 @@ Numbers are those of the projects' pull requests.
 
 | outcome | DataFusion | arrow-rs |
 |---|---|---|
-| **Showed, and mended** | 27118 [top N](bugs/exec-top-n-by-nested-keys-loses-rows.md); 27556 [recursion](bugs/exec-recursive-union-loses-rows.md); 28947 [random keys](bugs/exec-random-top-n-is-biased.md) | 12967 and 13003, [required structs](bugs/tables-required-struct-in-a-null-element.md) |
+| **Showed, and mended** | 27118 [top N](bugs/sql/exec-top-n-by-nested-keys-loses-rows.md); 27556 [recursion](bugs/sql/exec-recursive-union-loses-rows.md); 28947 [random keys](bugs/sql/exec-random-top-n-is-biased.md) | 12967 and 13003, [required structs](bugs/tables/tables-required-struct-in-a-null-element.md) |
 | Showed, and left | 27819: `round(3e0, -400)` is NaN, but that function is ours, and follows Trino's formula | 12288: a decimal padded beyond 16 bytes is refused, as PyArrow refuses it. 12958: a zone that only PyArrow's schema names is read as UTC, at the right instant. |
 | Tried: simplifiers and expressions | 26151, 26927, 27302, 27454, 27471, 27742, 27823, 27856, 28286, 28375, 28424, 28511, 28765 | 12049, 12286, 12477, 12609, 12965 |
 | Tried: rules and planning | 26281, 26634, 27076, 27113, 27117, 27222, 27767, 27837, 27945, 28248, 28289, 28436, 28513, 28515, 29002, 29025 | |

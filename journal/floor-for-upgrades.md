@@ -2,7 +2,7 @@
 
 **Problem.** Each release kept what let all earlier ones run beside it. Most of that was for 0.2, which has no archive: a new coordinator
 watched for old heartbeats, waited an hour for silent ones, and ran without an archive meanwhile. So retiring, auditing, expiry and grouped appends each had two modes, and
-every new ledger spent its first seconds in the old one. [A coordinator that woke after the hour](bugs/archive-old-coordinator-wakes.md) still ran archived queries again.
+every new ledger spent its first seconds in the old one. [A coordinator that woke after the hour](bugs/cluster/archive-old-coordinator-wakes.md) still ran archived queries again.
 
 **Decision.** Only the previous release may run beside this one. `crates/ledger/src/migration.rs` refuses a ledger that has no archive and any trace of 0.2,
 and `holdfast adopt` migrates it. Every other ledger has an archive before it serves, so there is one mode.

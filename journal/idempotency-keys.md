@@ -14,7 +14,7 @@ The specification has a server record each success and each lasting refusal, and
 | Lakekeeper (read, not run) | Only successes, in the change's transaction. It makes the answer to a copy anew. |
 
 So a denial, a throttle or "in progress" says nothing of an earlier copy, and after a 500 a refusal is not believed. Nor is "not found" for a view or a new schema, which may be the answer to a copy of a success.
-At first a refused repeat was taken for proof that the change was another engine's. [A server that restarts without its keys](bugs/writes-catalog-forgets-its-keys.md) disproved that, so it now ends with `COMMIT_UNKNOWN`.
+At first a refused repeat was taken for proof that the change was another engine's. [A server that restarts without its keys](bugs/writes/writes-catalog-forgets-its-keys.md) disproved that, so it now ends with `COMMIT_UNKNOWN`.
 
 ## Where to repeat
 | option | why not |

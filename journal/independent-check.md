@@ -3,7 +3,7 @@
 ## The problem
 The fault tests were written with knowledge of the engine, so they share its blind spots. [check/](../check) was
 written from the requirements, the public interface and the documents alone, with its own clients, oracle, services and
-faults. [docs/guarantees.md](../docs/guarantees.md#the-independent-check) has the latest run. The figures
+faults. [docs/guarantees.md](../docs/internals/independent-check.md) has the latest run. The figures
 here are from a 32-core machine, which was busy with other work unless it says otherwise.
 
 ## Faults mostly miss
@@ -150,7 +150,7 @@ Two bounds of 30 s on a skewed clock allow for the time that a node waited for a
 |---|---|---|
 | A14, X2 | Changed, with reuse | Yes |
 | B4, W2 | The old text was untrue. `COMMIT_UNKNOWN` is also more common. | Yes |
-| W3 | Changed. The old text was [untrue after a restore](bugs/writes-restored-while-its-catalog-is-down.md), but held after a mere restart. | No. It follows from the rule that nothing is guessed. |
+| W3 | Changed. The old text was [untrue after a restore](bugs/writes/writes-restored-while-its-catalog-is-down.md), but held after a mere restart. | No. It follows from the rule that nothing is guessed. |
 | W5 | Changed, by [leases](leases-on-files.md), also for a cluster that has no copy | No. It follows from the rule that a copy deletes nothing that its original commits. |
 | L7 | Changed: [proofs of a 429 have a budget](ledger-overload.md). 0.2 already said 503 while an earlier request was in doubt. | No. It follows from answering refusals from memory. |
 
@@ -199,7 +199,7 @@ Writes, access rules, the audit log, zones, wrong clocks and a full store were a
   row from the API. The records were judged again: that of `cde2369` went from 75 violations to 70.
 
 ## A stricter judge
-`6e38e5b` passed this check while it broke 55 of [the 103 promises](../docs/promises.md). Partly the load lacked their requests and faults, and partly
+`6e38e5b` passed this check while it broke 55 of [the 103 promises](../docs/guarantees.md). Partly the load lacked their requests and faults, and partly
 the judge excused too much. Each of these is now a violation, and has a forgery:
 
 - `NOT_REPEATABLE`, `NO_PROGRESS`, `OUT_OF_MEMORY`, `DISK_FULL` or `VERSION_GONE`; and `OUTPUT_LOST`, unless the store lost something of that query's time.
@@ -211,7 +211,7 @@ the judge excused too much. Each of these is now a violation, and has a forgery:
 - Outputs of ended queries, and pages or records of expired ones, that are still in the store at the end.
 
 The machines also stay up longer after a longer run, so that its inspection has time. The clients' 240 s are unchanged. The first long run
-under this judge [found a bug](bugs/promises-late-outputs-stay.md).
+under this judge [found a bug](bugs/cluster/promises-late-outputs-stay.md).
 
 ## The runs of the first round of fixes
 Every node was its own process, on one machine of 32 cores with a load of 30 to 340. Each seed was run once. Beside `check/`, three searches that are not part of the project were used:
@@ -227,7 +227,7 @@ Every node was its own process, on one machine of 32 cores with a load of 30 to 
 | `6e38e5b` | recorder, with failing disks | 91010 | 150 | 821 | 68 | Passed |
 | `6e38e5b` | storm | 91011 | 150 | 766 | 128 | Passed |
 | `6e38e5b` | check, old judge | 91012 | 150 | 1,575 | 98 | Passed |
-| `06fa604` | check | 91022 | 780 | 8,403 | 532 | **Failed**: [four outputs stayed](bugs/promises-late-outputs-stay.md) |
+| `06fa604` | check | 91022 | 780 | 8,403 | 532 | **Failed**: [four outputs stayed](bugs/cluster/promises-late-outputs-stay.md) |
 | `3340e20` | harder recorder | 91034 | 150 | 559 | 65 | **Failed**: one paused result never gave page 0. This build had none of the fixes for those; which of the bugs it was is not known. |
 | `5232f91` | history, REST | 91046 | 90 | 224 writes | 281 | Passed |
 | `7edbccf` | check | 91052 | 120 | 1,283 | 78 | Passed |
@@ -240,7 +240,7 @@ Every node was its own process, on one machine of 32 cores with a load of 30 to 
 | `e9afc92` | harder recorder | 91084 | 150 | 455 | 54 | Passed |
 | `e9afc92` | history, REST | 91086 | 90 | 265 writes | 261 | Passed |
 | `e9afc92` | storm | 91081 | 150 | 934 | 119 | Passed |
-| `e9afc92` | check | 91092 | 700 | 6,813 | 489 | **Failed**: [one query never ended](bugs/promises-recovery-never-ends.md). Three denied writes whose first try was in doubt became failed queries, which `rules_hold` now allows if they never ran. |
+| `e9afc92` | check | 91092 | 700 | 6,813 | 489 | **Failed**: [one query never ended](bugs/recovery/promises-recovery-never-ends.md). Three denied writes whose first try was in doubt became failed queries, which `rules_hold` now allows if they never ran. |
 
 Two more were not judged: the recorder's first start found no S3 service, and its last was stopped at once to make room. No run had a wrong row.
 None had hostile users beside sound ones, a coordinator that the store refuses, or DDL through a REST catalog under faults.
@@ -252,7 +252,7 @@ outgoing version killed.
 |---|---|
 | `6e38e5b`, `5232f91` | **Failed** with malformed messages: the engine version had not been raised yet, so the two builds worked on one query. |
 | `6e38e5b`, `e9afc92` | Passed: 150 reads, 133 inserts and 46 rounds of DDL, none lost, doubled or failed. Old results stayed readable. |
-| The same, and back | **Failed** on the way back: one query, by its time the paused export, never ended. A coordinator of `6e38e5b` [cannot tell an owner of another version about a reader](bugs/faults-03-reader-cut-off-from-the-owner.md). |
+| The same, and back | **Failed** on the way back: one query, by its time the paused export, never ended. A coordinator of `6e38e5b` [cannot tell an owner of another version about a reader](bugs/recovery/faults-03-reader-cut-off-from-the-owner.md). |
 | The same, with that export read at its own version's coordinators | Passed both ways: 212 reads, 229 inserts and 81 rounds of DDL. |
 
 ## The harsh form
@@ -271,7 +271,7 @@ No row was wrong or lost. Of 311 time limits in the first two runs none struck e
 - An ended query had no audit line for as long as its owner alone was without the store.
 - A `RENAME` through REST that was in doubt, and lost a race for its table, ended with `COMMIT_UNKNOWN`.
 
-**The judge's own.** It gave a write 30 s in a siege of 45, while an owner whose requests hang [gives a commit a minute](bugs/promises-21-cut-off-owner-keeps-commit.md), and no promise
+**The judge's own.** It gave a write 30 s in a siege of 45, while an owner whose requests hang [gives a commit a minute](bugs/writes/promises-21-cut-off-owner-keeps-commit.md), and no promise
 asks for less. To excuse such writes would have left the handover unchecked, so those two sieges now last 90 s, and a write has 75.
 
 ## The first full runs
@@ -343,12 +343,12 @@ Each was on one machine, under other load. No row was wrong, and no write lost o
 | `093fa24` | plain; harsh | 93101; 93102 | | | | **Failed**: two bugs, and time bounds at a load of 200 to 460 |
 | `a0753e4` | plain | 93103 | 300 | | | Passed |
 | `a0753e4` | plain | 7301 | 3,600 | 35,057 | 2,510 | **Failed**, by a mistake of its own |
-| `a0753e4` | harsh | 10601 | 600 | 6,745 | 533 | **Failed**: files blamed by [a part of the fleet](bugs/faults-file-blamed-by-part-of-the-fleet.md), [a denial of one coordinator](bugs/promises-bucket-refuses-one-coordinator.md), [overtaken renames](bugs/writes-own-statement-overtakes-a-rename.md) |
+| `a0753e4` | harsh | 10601 | 600 | 6,745 | 533 | **Failed**: files blamed by [a part of the fleet](bugs/recovery/faults-file-blamed-by-part-of-the-fleet.md), [a denial of one coordinator](bugs/recovery/promises-bucket-refuses-one-coordinator.md), [overtaken renames](bugs/writes/writes-own-statement-overtakes-a-rename.md) |
 | `01305f7` | plain | 7301 | 3,600 | | | **Failed**, by a second mistake of its own |
-| `debd1b2` | harsh | 10601 | 600 | | | **Failed**: the first form of that first fix never ended under churn, and [searches were slow](bugs/writes-search-in-a-busy-catalog.md) |
+| `debd1b2` | harsh | 10601 | 600 | | | **Failed**: the first form of that first fix never ended under churn, and [searches were slow](bugs/writes/writes-search-in-a-busy-catalog.md) |
 | `96443f8` | harsh | 10601 | 600 | 8,401 | 536 | **Failed**: two renames that were taken over after a rival had won [ended with `COMMIT_UNKNOWN`](bugs/writes-overtaken-rename-is-unknown.md) |
-| `d0b8610` | plain | 7301 | 3,600 | 36,624 | 2,515 | **Failed**: one query on an overwritten file [took 256 s to fail](bugs/faults-bad-file-fails-late-under-takeovers.md) |
-| `c3ea485` | harsh | 10601 | 600 | 8,101 | 532 | **Failed**: one more such rename, and [a collected page that was called lost](bugs/promises-collected-page-is-called-lost.md) |
+| `d0b8610` | plain | 7301 | 3,600 | 36,624 | 2,515 | **Failed**: one query on an overwritten file [took 256 s to fail](bugs/recovery/faults-bad-file-fails-late-under-takeovers.md) |
+| `c3ea485` | harsh | 10601 | 600 | 8,101 | 532 | **Failed**: one more such rename, and [a collected page that was called lost](bugs/recovery/promises-collected-page-is-called-lost.md) |
 | `9d9a53d` | plain | 31517 | 3,600 | 37,713 | 2,466 | Passed |
 
 **Its own mistakes.** It gave a notice to a coordinator that was still starting, got no answer in 2 s, and took that for no notice. The node read it later, drained and exited,

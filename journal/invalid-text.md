@@ -31,7 +31,7 @@ unless their constant has U+FFFD, and so is an order against ASCII. Only the oth
 **The price.** `town > '東京'` now prunes only by the ASCII with which an upper bound begins, on valid text too.
 
 ## Keys and copies
-Replacement [made one text of several](bugs/tables-texts-that-differ-in-invalid-bytes.md). These ways were weighed, and the last two were built.
+Replacement [made one text of several](bugs/tables/tables-texts-that-differ-in-invalid-bytes.md). These ways were weighed, and the last two were built.
 
 | option | what is wrong with it |
 |---|---|
@@ -50,7 +50,7 @@ A tag is U+0000, the bytes in hexadecimal, and the noncharacter U+FDD0. The resu
 and only in a column that is a key. The scan's own filters see no tag. Runtime filters do, since they come from tagged keys.
 
 ## One escaped form
-Both of those left the order wrong: `min(c)` and `c < 'Mü'` missed `M\x80`. And the refusals [failed copies and groupings](bugs/tables-invalid-text-is-misordered.md) that Trino runs.
+Both of those left the order wrong: `min(c)` and `c < 'Mü'` missed `M\x80`. And the refusals [failed copies and groupings](bugs/tables/tables-invalid-text-is-misordered.md) that Trino runs.
 
 | option | what is wrong with it |
 |---|---|
@@ -77,4 +77,4 @@ Only a `LIKE` of an ASCII prefix is left to DataFusion, which would see the esca
 - A bad byte counts as one character. Trino's `length` skips those from 0x80 to 0xBF.
 - `codepoint` gives the private-use character.
 - A valid text with U+10FFFF may sort on the wrong side of an invalid one.
-- In a row that has an invalid text, the 128 private-use characters from U+10FE80 count as four each. [Other rows are not affected](bugs/tables-valid-text-taken-for-escaped.md).
+- In a row that has an invalid text, the 128 private-use characters from U+10FE80 count as four each. [Other rows are not affected](bugs/tables/tables-valid-text-taken-for-escaped.md).

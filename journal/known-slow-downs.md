@@ -50,4 +50,4 @@ On that noisy host, `080618be` took turns with `e79e07d1`, query by query.
 
 No total rose by more than 2%. These queries took more CPU in all three rounds, of one run each: `five_minutes` 1.33x, `c02_rare_flag` 1.33x, `landing_pages` 1.30x,
 `local_days` 1.13x, `c36_any_word` 1.12x and `text_except` 1.11x. TPC-H's q06 took 1.08x, in nine runs a round. No cause was looked for. A tester had measured 1.1 to 1.4x for
-[functions of times](bugs/sql-mended-faults-of-trino-were-copied.md), up to 1.2x for those of [text](invalid-text.md), and 1.5x for a join on an `OR` with arithmetic keys.
+[functions of times](bugs/sql/sql-mended-faults-of-trino-were-copied.md), up to 1.2x for those of [text](invalid-text.md), and 1.5x for a join on an `OR` with arithmetic keys.

@@ -36,7 +36,7 @@ With both changes the real scan held 5.1 to 7.1 GB/s for eight minutes, against 
 ## 3. Readers swamped the store
 Now that outputs were saved, a worker held hundreds of saved ones. Readers gave such a holder only 0.5 s, on the theory that the store is as good. When one was slow, all readers asked the store for each of its outputs:
 10,000 requests a second, and nearly no bytes, for 20 s. They now give a holder of many outputs two rounds of 2 and 4 s first.
-Simulated, a holder that is cut off for 1.5 s costs 1,570 requests in place of 24,784. At 3 s it is still 17,610 in place of 28,504, so [the bug stays open](bugs/faults-readers-swamp-the-store.md).
+Simulated, a holder that is cut off for 1.5 s costs 1,570 requests in place of 24,784. At 3 s it is still 17,610 in place of 28,504, so [the bug stays open](bugs/recovery/faults-readers-swamp-the-store.md).
 
 ## 4. Full disks drew the restores
 At the join's end some workers' disks of 23 GB were full. A restore fails there at once, so such a worker always had room for the next, and each failure sent all readers to the store.
@@ -56,13 +56,13 @@ Calm, `largest-tenth:27` read 182 GB in 95 s, where the floor is 83 s. Then `lar
 | seconds | what happened |
 |---|---|
 | 0 to 340 | The first round's scans, at 1.4 to 1.9 GB/s. Churn was hardly felt. |
-| 340 to 770 | Its join and window. No restore failed and the store was not swamped, but [small outputs were restored too slowly](bugs/faults-small-outputs-are-restored-slowly.md). |
+| 340 to 770 | Its join and window. No restore failed and the store was not swamped, but [small outputs were restored too slowly](bugs/recovery/faults-small-outputs-are-restored-slowly.md). |
 | 778 | The owner was killed. Its successor adopted 81 attempts and 3,229 outputs. |
 | 780 to 1,240 | The second round's scans at full speed, and its join |
 | 1,240 to 2,080 | The query made little but rebuilds, 12,000 of them. Then the time was up, and we took the machines away. |
 
 The new owner counted 9,590 `store_copy_lost`, about as many as the second round's scans and join had outputs. Nothing shows that the store had lost a machine, though its machines were short of memory.
-After the takeover, the status's `tasks_finished` also stood still. That was [only the count](bugs/promises-progress-stands-after-a-takeover.md), and is mended.
+After the takeover, the status's `tasks_finished` also stood still. That was [only the count](bugs/recovery/promises-progress-stands-after-a-takeover.md), and is mended.
 
 ### Why the outputs were given up
 **The logs of that part were not kept, so the cause is not proved, and the rig has not run again.** We first suspected that saved outputs were released and deleted after the takeover, and then needed again. Nothing bears that out:
@@ -77,8 +77,8 @@ After the takeover, the status's `tasks_finished` also stood still. That was [on
 
 The counter also counts outputs that the store has, and that readers report as refused for 10 s. That needs no takeover, and a strained store can bring it about in two ways. Both were reproduced on real processes, with a few outputs:
 
-1. [One timeout was enough](bugs/faults-one-timeout-costs-a-saved-output.md), if the reader took 10 s to come back to that output. A rebuild of a join's task reads all the scans' thousands of outputs straight from the store, so it has such a backlog. This is mended.
-2. [A store that answers for names and gives no data](bugs/faults-store-without-its-data-passes.md) passes the probe that should tell an outage. This is open.
+1. [One timeout was enough](bugs/recovery/faults-one-timeout-costs-a-saved-output.md), if the reader took 10 s to come back to that output. A rebuild of a join's task reads all the scans' thousands of outputs straight from the store, so it has such a backlog. This is mended.
+2. [A store that answers for names and gives no data](bugs/recovery/faults-store-without-its-data-passes.md) passes the probe that should tell an outage. This is open.
 
 Either would spread from a join's outputs to its scans', since each rebuild sends more readers to the store. The simulator could show neither: its reads of the store never time out, and its probes fail whenever its reads do.
 

@@ -4,12 +4,12 @@ Independent tests of 0.3.0 left these leads. "By reading" means that no run has 
 
 | lead | verdict |
 |---|---|
-| A write that is cancelled or refused before it is planned has `writes: false` | [True, and mended](bugs/cluster-unplanned-write-passes-for-a-read.md). |
-| A coordinator whose first reading of the clock is late dates its queries early | [True, and mended](bugs/cluster-late-clock-dates-early.md). |
+| A write that is cancelled or refused before it is planned has `writes: false` | [True, and mended](bugs/cluster/cluster-unplanned-write-passes-for-a-read.md). |
+| A coordinator whose first reading of the clock is late dates its queries early | [True, and mended](bugs/cluster/cluster-late-clock-dates-early.md). |
 | A second `adopt` does not bring back the runs that a half-restored store lacked | No longer: `tests/faults/test_restores.py::test_adopt_finds_the_queries_that_the_store_lacked_the_first_time`. |
-| A slow backup loses old ids, and a run that is merged just before a checkpoint may take only a quick one | [Mended](bugs/cluster-slow-backup-loses-old-queries.md). Its test misses every run, so their timing no longer matters. |
-| A snapshot of a member that is cut off is refused for good | [Mended](bugs/cluster-snapshot-of-a-lagging-member.md). |
-| A restored cluster trusts other engines' totals | [Mended](bugs/writes-copy-trusts-low-totals.md). |
+| A slow backup loses old ids, and a run that is merged just before a checkpoint may take only a quick one | [Mended](bugs/cluster/cluster-slow-backup-loses-old-queries.md). Its test misses every run, so their timing no longer matters. |
+| A snapshot of a member that is cut off is refused for good | [Mended](bugs/cluster/cluster-snapshot-of-a-lagging-member.md). |
+| A restored cluster trusts other engines' totals | [Mended](bugs/writes/writes-copy-trusts-low-totals.md). |
 | An old query's acknowledgement is lost if it is archived between a backup's two copies | True, by reading. Its client is offered those pages again, and they are the same. The manual says so. |
 | etcd lowers its revision if it is killed while it compacts at a deletion | Not reproduced in 205 kills, which did not aim at that moment. Coordinators now compact to the revision before the newest. |
 | A paused leader of etcd gives a stale read | Not reproduced in 393 pauses. [One member's word](proof-of-a-rewind.md) no longer condemns a ledger. |

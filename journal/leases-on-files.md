@@ -3,7 +3,7 @@
 ## The problem
 A clone that was never [declared](adopt.md) carries on its original's writes. If it alone fails one, its collector deletes files that the original is committing.
 Manifest lists were named for the coordinator that had *prepared* the write, and a collector spared the files only beside another preparer's list. That left
-[three losses](bugs/writes-clone-of-a-prepared-write.md): a clone that was made after the write was prepared, storage that refused the collector's marker, and the
+[three losses](bugs/writes/writes-clone-of-a-prepared-write.md): a clone that was made after the write was prepared, storage that refused the collector's marker, and the
 private names of a `CREATE TABLE` through REST, which were purged without any look.
 
 ## The options
@@ -43,7 +43,7 @@ Leases remain for when it cannot, as on a disk that is full of the very files th
 
 | who ends the write | records the refusal | why then |
 |---|---|---|
-| A cancel, at a coordinator that has inherited the write | after the ledger, for up to 5 s | This may be the clone, so it looks first: if the log has the commit, the write is `complete`. A refusal before the ledger [failed the cluster's own writes](bugs/writes-cancel-refuses-its-own-write.md). |
+| A cancel, at a coordinator that has inherited the write | after the ledger, for up to 5 s | This may be the clone, so it looks first: if the log has the commit, the write is `complete`. A refusal before the ledger [failed the cluster's own writes](bugs/writes/writes-cancel-refuses-its-own-write.md). |
 | Any other cancel | after the ledger, for up to 1 s before it answers | In the other order the write's own owner could prepare it meanwhile, and the cancel would be too late for a write that it had stopped. |
 | A limit or a failure | at the next sweep | The scheduler decides without I/O, and must also while the catalog is down. |
 

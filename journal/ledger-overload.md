@@ -51,7 +51,7 @@ are back within 10 s of a repair, has not been shown.
 - **Grow the window whenever latency is low.** On a quick etcd nothing would ever be joined. It grows only if calls have also waited 10 ms.
 - **The HTTP API's status and 202 from the owner's memory.** Any coordinator may cancel a query or acknowledge a page without its owner, and a deposed owner does not
   know it yet. They still read the ledger, in joined calls. In Trino's protocol "ask again" promises nothing, so there memory is enough.
-- **429 from memory for an id that the client chose.** It might have been accepted elsewhere. Proofs had a budget at first, and [now take turns](bugs/promises-flood-gets-503.md). An id that the
+- **429 from memory for an id that the client chose.** It might have been accepted elsewhere. Proofs had a budget at first, and [now take turns](bugs/sharing/promises-flood-gets-503.md). An id that the
   coordinator made up needs no proof.
 
 ## What is left

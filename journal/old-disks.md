@@ -2,7 +2,7 @@
 
 ## The problem
 Raft takes each member's disk to have all that the member ever confirmed. One that starts on an old copy can form a quorum with a member that was merely away, and
-[the two elect a leader that lacks confirmed queries](bugs/cluster-old-disk-votes.md). Those two disks are exactly those of a sound cluster at an earlier time, so only something outside etcd can tell.
+[the two elect a leader that lacks confirmed queries](bugs/cluster/cluster-old-disk-votes.md). Those two disks are exactly those of a sound cluster at an earlier time, so only something outside etcd can tell.
 
 ## What was chosen
 The store has the ledger's latest sequence number. `holdfast check-disk` runs before etcd, and compares that with the number in the member's write-ahead log.
@@ -18,7 +18,7 @@ The rule is at the top of `crates/ledger/src/kv/etcd/disk_check.rs`.
 | Its database has the number | The database lags behind the log after a kill, so a sound majority could look old. |
 | It has the number, or sees a peer run | Two that lack it would start together beside that peer, and outvote it. The peer may also be the one that lags. |
 | It has the number, or a peer says that it has it | A member that has restarted answers no client until it has a quorum. Hence the notes in the store. |
-| It holds a slot, which is its own for good | This was built first. [A holder that never came up kept a sound majority down](bugs/cluster-stale-member-keeps-its-slot.md). |
+| It holds a slot, which is its own for good | This was built first. [A holder that never came up kept a sound majority down](bugs/cluster/cluster-stale-member-keeps-its-slot.md). |
 | It holds a slot, which it renews at each check | One that keeps crashing would do the same. |
 | It holds a slot, which ends after a time even while it runs | A peer that is frozen accepts connections too. If that is the current one, the two that lack the number would elect a leader. |
 
@@ -26,7 +26,7 @@ The rule is at the top of `crates/ledger/src/kv/etcd/disk_check.rs`.
 The number is a second late, so a disk that lacks only that second passed. If no member runs, each check now leaves the term and index of its log's last entry in the store, and waits for the others'.
 The majority whose logs end latest starts first. It has the longest log, and those in it that lag are a minority, so nothing more is needed: not even that the longest is seen to run.
 
-A note may be left from an earlier start at the same number, so [it counts only once it changes](bugs/cluster-old-note-passes-an-old-disk.md), which a waiting check makes it do at each look.
+A note may be left from an earlier start at the same number, so [it counts only once it changes](bugs/cluster/cluster-old-note-passes-an-old-disk.md), which a waiting check makes it do at each look.
 
 After `--wait-for-all-seconds`, or beside a running member that has left no note, the number alone decides. So the restart of one member never waits, and a power cut that kills a machine for good costs five more minutes.
 That time is a guess at how far apart machines boot.

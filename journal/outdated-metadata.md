@@ -1,7 +1,7 @@
 # Deleting outdated metadata files
 
 Each commit writes a metadata file that repeats all snapshots. Until 0.3 it also deleted the file that left the table's log of 100, and asked nobody.
-A backup of a busy warehouse [lost every version of a table](bugs/writes-metadata-files-go-by-count.md) that way. Only the chosen option was built, and the sizes are computed.
+A backup of a busy warehouse [lost every version of a table](bugs/writes/writes-metadata-files-go-by-count.md) that way. Only the chosen option was built, and the sizes are computed.
 
 | option | verdict |
 |---|---|

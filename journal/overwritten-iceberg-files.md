@@ -1,7 +1,7 @@
 # Telling that an Iceberg file was overwritten
 
 **The problem.** A query must give the old answer or `SNAPSHOT_GONE` if a file is overwritten under it. A manifest records no ETag and no checksum,
-and [its size may be wrong](bugs/tables-wrong-size-in-a-manifest.md). So [an overwrite of the same size](bugs/tables-overwrite-that-fits-the-manifest.md) was read.
+and [its size may be wrong](bugs/tables/tables-wrong-size-in-a-manifest.md). So [an overwrite of the same size](bugs/tables/tables-overwrite-that-fits-the-manifest.md) was read.
 
 ## What identifies the version
 Only the last was built.
@@ -18,7 +18,7 @@ Wrong clocks must fail nothing. The first rule, for files of another size, compa
 - **The query's age, sent with each task**, needs no wall clock. But a worker that is frozen with the task in its socket takes the query for younger than it is, and misses the overwrite.
 - **The store's own clock** (chosen). A bucket's answer has a `Date`. The coordinator takes it from its read of the manifest list, and sends each scan the difference from its own clock.
   That is zero if they agree, so equal scans stay equal. If its clock has jumped since that read, it sends none, and nothing is checked.
-- **A disk tells no time**, and a file's there is that of its inode's last change, [which nobody can set back](bugs/tables-overwrite-that-keeps-its-time.md). Its clock is taken for the node's, unless the manifest list lies in the future. A file whose own time does is [not checked](bugs/tables-file-with-a-future-time.md).
+- **A disk tells no time**, and a file's there is that of its inode's last change, [which nobody can set back](bugs/tables-overwrite-that-keeps-its-time.md). Its clock is taken for the node's, unless the manifest list lies in the future. A file whose own time does is [not checked](bugs/tables/tables-file-with-a-future-time.md).
 
 A file of the right size must also be later than its manifest list. So a table that nobody has copied or touched is never refused, whatever the clocks say.
 

@@ -17,7 +17,7 @@ the catalog. All figures here are from a machine of 32 cores that others kept bu
 | More threads | The limit moves, and a slower catalog finds it again. The threads were also what bounded the memory and the requests of planning. |
 | Pin the tables first, and then take a thread | Not built. Views need parsing between two pins, and a scan still waits for its manifests. |
 | A second tokio runtime | Not built. It has no turns for users, and one poll may compute for 30 s. |
-| **Poll the statement on a pool, and give the thread back after each poll** | Chosen. A tile takes two or three steps. The bulkheads for each set of catalogs went, and [an open bug](bugs/promises-stuck-joins-hold-up-other-joins.md) with them. |
+| **Poll the statement on a pool, and give the thread back after each poll** | Chosen. A tile takes two or three steps. The bulkheads for each set of catalogs went, and [an open bug](bugs/cluster/promises-stuck-joins-hold-up-other-joins.md) with them. |
 
 Thousands of statements can now be under way, so what the threads had bounded needs bounds of its own. The memory that a statement holds between steps
 comes out of half of `--planning-memory`, and requests pass a window for each catalog and each bucket. A crowd of over about 96 large, cold

@@ -2,7 +2,7 @@
 
 ## The problem
 A coordinator that concluded so marked the ledger, and nothing could take the mark away. Independent tests found four ways to a false mark, one of them
-[with no more than a slow link](bugs/cluster-starts-condemn-a-sound-ledger.md). The guard had become a likelier way to lose every query than the restore that it guards against.
+[with no more than a slow link](bugs/cluster/cluster-starts-condemn-a-sound-ledger.md). The guard had become a likelier way to lose every query than the restore that it guards against.
 
 ## What was chosen
 | a coordinator sees | before | now |
@@ -23,7 +23,7 @@ A mark that rests on proof has a second key. `holdfast adopt` lifts one without 
 | Compare etcd's cluster id alone | `--force-new-cluster` keeps it. The list of members is asked for instead, once for each member and Raft term. |
 | Ignore another cluster's number | Two ledgers would share a store for good, and collect each other's objects. |
 | Have `adopt` put a challenge in the store, and wait for a running original | Every restore would wait over 10 s, and a paused original would still miss it. |
-| Name the cluster's id in the mark | That stops one write of a woken coordinator. Its heartbeat would still [move the new ledger's clock](bugs/cluster-woken-coordinator-writes.md). |
+| Name the cluster's id in the mark | That stops one write of a woken coordinator. Its heartbeat would still [move the new ledger's clock](bugs/cluster/cluster-woken-coordinator-writes.md). |
 | Refuse writes unless the identity was read in the last seconds | It fences by a clock, and adds reads when etcd is slowest. |
 | Have a copy exit at the first higher number of its original | This was the first version. A coordinator that slept through a restore can write one such number as it wakes. |
 | Ignore marks without proof | Some of them are true. |

@@ -19,7 +19,7 @@ The smallest rig that answers them is a quarter of the full one: 16 machines of 
 | The machines need | 600 MB of Python's packages | Python alone |
 | What it loses | | It is a stand-in. The join's key is an expression, so no Bloom filter is built. |
 
-All bytes still cross the network, from machines of the store's own. [The manual](../docs/large-fleet-rig.md#the-largest-query) has the commands.
+All bytes still cross the network, from machines of the store's own. [The manual](../docs/internals/large-fleet-rig.md#the-largest-query) has the commands.
 
 ## The outcome
 **The query finished with the right answer in 680 s, which is 1.28 times the ideal** (1.22 counted from the notices). The aim is 1.15.

@@ -39,7 +39,7 @@ Their checks were left alone, and reuse was off unless the table says otherwise.
 | change | why |
 |---|---|
 | `holdfast init` runs before a warehouse's first coordinator. | No node begins a warehouse any more. |
-| `writes/10` gives each of its warehouses a catalog of another name. | [One name for several is refused](bugs/writes-10-warehouse-log-gap.md). |
+| `writes/10` gives each of its warehouses a catalog of another name. | [One name for several is refused](bugs/writes/writes-10-warehouse-log-gap.md). |
 | `_DeleteManifestWriter` has lost its underscore. | The harness renamed it. |
 
 `writes/33` passes because a late request is no longer reported as `complete`. [Its late effect remains](bugs/writes-33-late-views-and-schemas.md), as a limit of the REST protocol.
@@ -55,7 +55,7 @@ Their checks were left alone, and reuse was off unless the table says otherwise.
 A second run that passes proves little, so `known/01` was followed second by second. In three more runs the owner held back for 14 s with `waiting_for: recovery`, then
 rebuilt everything, and the query ended after 22 to 23 s. Then the cluster was given one core, and six busy loops began there at the last loss. The back-off again ended after 14 s, but after 50 s the
 query still ran, with `waiting_for: slots` and 5 s of CPU used. The first run had ended with `slots` too. The script takes a worker that gets under 15% of a core for an idle one,
-and so cannot tell a starved worker from [the back-off that it looks for](bugs/known-01-backoff-outlasts-a-cascade.md).
+and so cannot tell a starved worker from [the back-off that it looks for](bugs/recovery/known-01-backoff-outlasts-a-cascade.md).
 
 ## The repeat
 On `b14c1d34`, 77,800 more seeds from 1,400,000,000 broke no promise, and none of the 192 reproductions showed its bug. Of Trino's statements, 7,900 were the same or left open,

@@ -6,13 +6,13 @@ where the catalog could not tell what had happened, the commit chose the likelie
 
 | what it saw | what it took that for | bug |
 |---|---|---|
-| No table | "Made, and then dropped" | [complete without its rows](bugs/writes-table-dodges-every-look.md) |
-| No receipt | "Not made" | [made twice](bugs/writes-receipt-is-erased.md) |
+| No table | "Made, and then dropped" | [complete without its rows](bugs/writes/writes-table-dodges-every-look.md) |
+| No receipt | "Not made" | [made twice](bugs/writes/writes-receipt-is-erased.md) |
 | No effect of a rename | "Lost, so send it again" | [the first copy strikes later](bugs/writes-07-late-rename.md), [also for views and schemas](bugs/writes-33-late-views-and-schemas.md) |
-| The same table at another URL | "The same catalog" | [made in the wrong one](bugs/writes-same-table-in-another-catalog.md) |
-| No answer to a look | "Not there" | [cancelled with its rows](bugs/writes-restored-while-its-catalog-is-down.md) |
+| The same table at another URL | "The same catalog" | [made in the wrong one](bugs/writes/writes-same-table-in-another-catalog.md) |
+| No answer to a look | "Not there" | [cancelled with its rows](bugs/writes/writes-restored-while-its-catalog-is-down.md) |
 
-Where it could not choose, it [waited without end](bugs/writes-wait-without-end.md). Its 1,635 lines mixed decisions with HTTP and had no Rust test. The
+Where it could not choose, it [waited without end](bugs/writes/writes-wait-without-end.md). Its 1,635 lines mixed decisions with HTTP and had no Rust test. The
 simulator ran a model of an `INSERT`, which could not have found any of these.
 
 ## The design
@@ -47,7 +47,7 @@ detection of swaps during a search, and the guess from a stranger's folder name 
 
 ## The simulator
 Each write gets a statement of any kind, and a catalog with rivals. Over a third of its requests meet a fault. 15,000 seeds over five mixes show no write
-that is made twice, told wrongly or lost. [docs/simulator.md](../docs/simulator.md) has how often each rule is missed when it is switched off.
+that is made twice, told wrongly or lost. [docs/internals/simulator.md](../docs/internals/simulator.md) has how often each rule is missed when it is switched off.
 
 At first only 1 and 2 seeds of 1,000 missed the fence and the proof of absence. Denials were drawn one by one, and rivals acted at any time. Denials now
 persist, and rivals prefer the moment after a lost answer, which gives 12 and 30.

@@ -27,4 +27,4 @@ The large query under `brief` makes 36,306 such reads. The threshold of 64 was n
 
 ## What is still weak
 Restores are paced by the recovery budget, and an owner serves its queries in the order of their ids. If workers leave
-faster than the budget can restore, the last queries in that order wait for all the others. ([Mended since](bugs/known-restores-by-id.md).)
+faster than the budget can restore, the last queries in that order wait for all the others. ([Mended since](bugs/recovery/known-restores-by-id.md).)

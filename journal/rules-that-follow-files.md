@@ -3,7 +3,7 @@
 readable, which `tests/test_files_and_rules.py` checks. Options that are not marked as chosen were reasoned about, and not built.
 
 ## Columns
-A folder has the columns of all its files, so [a rename in the newer files](bugs/security-column-is-renamed-file-by-file.md) looked like an added column.
+A folder has the columns of all its files, so [a rename in the newer files](bugs/security/security-column-is-renamed-file-by-file.md) looked like an added column.
 
 | option | |
 |---|---|
@@ -14,7 +14,7 @@ A folder has the columns of all its files, so [a rename in the newer files](bugs
 The price is a false alarm for a file that drops a restricted column and adds another of its kind at once. That file is the same as one that renames it.
 
 ## Thinned names
-Each column keeps only a few former names, since a rebuild of 1,000 columns gives each of them 1,000. [A later rule missed the others](bugs/security-thinned-name-is-forgotten.md).
+Each column keeps only a few former names, since a rebuild of 1,000 columns gives each of them 1,000. [A later rule missed the others](bugs/security/security-thinned-name-is-forgotten.md).
 
 | option | |
 |---|---|
@@ -23,7 +23,7 @@ Each column keeps only a few former names, since a rebuild of 1,000 columns give
 | **One list for the table, whose longest names are cut short when it is full** | Chosen. It is exact up to 64 KiB. After 100,000 generated names it still has each, and stands for none of `salary`, `sales_region` and `*_ssn`. |
 
 ## Folders
-A server gives a table's folder only for its present name, so [a renamed table's files were open](bugs/security-rename-opens-a-second-name.md) under a folder's name.
+A server gives a table's folder only for its present name, so [a renamed table's files were open](bugs/security/security-rename-opens-a-second-name.md) under a folder's name.
 
 | option | |
 |---|---|
@@ -65,4 +65,4 @@ The open bug's two probes then had the same pages and tasks, but still scanned 0
 
 That is with every footer cached, and it grows with the table. The keys of joins would have to stop pruning too. Every restricted reader would pay that, and whoever probes would go by the time instead, so it was taken back.
 
-A sealed barrier also needs an estimate that knows nothing of values, or [the order of a join](bugs/security-join-order-crosses-a-seal.md) tells them.
+A sealed barrier also needs an estimate that knows nothing of values, or [the order of a join](bugs/security/security-join-order-crosses-a-seal.md) tells them.

@@ -3,8 +3,8 @@
 These are the runs of versions 0.1 and 0.2, and "today" means that time. [scale.md](../docs/scale.md) has the present figures.
 
 Holdfast is meant for 2,500 workers and 4 PB. Nothing here has scanned 4 PB. There are three kinds of evidence, kept
-apart: the [simulator](../docs/simulator.md), which runs the production scheduler among models of everything else; many real
-processes on one machine; and real machines. [benchmarks.md](../docs/benchmarks.md) defines the churn profiles.
+apart: the [simulator](../docs/internals/simulator.md), which runs the production scheduler among models of everything else; many real
+processes on one machine; and real machines. [benchmarks.md](../docs/internals/benchmarks.md) defines the churn profiles.
 
 ## The wide query under churn
 On [the standard rig](speed-until-0.2.md#cold-on-real-machines), with commit `cde2369`, four queries ran back to back under one seed of `harsh`. Every answer equalled DuckDB's. Calm, the query took 36.0 and 35.8 s.
@@ -197,7 +197,7 @@ six runs, one small query or more beside the 30 days took 0.2 to 0.4 s ([journal
 Small VMs (AMD EPYC) of 2 cores for workers, with etcd on three machines of its own and SeaweedFS, two copies of every
 object, on eight or ten more. Their network runs through tunnels that use the machines' own cores, so it is slower than a
 data centre's, and one VM can be twice as fast as another. **Each figure is one run.** Every answer was checked against
-DuckDB, and none was wrong. [benchmarks.md](../docs/benchmarks.md#on-real-machines) has the commands, and
+DuckDB, and none was wrong. [benchmarks.md](../docs/internals/benchmarks.md#on-real-machines) has the commands, and
 [the journal](real-machines.md) what went wrong.
 
 ### The promise as written

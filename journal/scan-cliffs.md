@@ -34,7 +34,7 @@ charged a whole block for a few rows, and never come forward again.
 
 **A wrong guess:** that a filter which cannot fail may run on any row. Its *column* can fail, on a stored value that does not fit
 the table's type. So a block that fails is filtered again as written, and only that run fails the query. The reverse,
-such a value in a row that a later but cheaper filter drops, was [mended later](bugs/tables-unreadable-value-in-a-dropped-row.md).
+such a value in a row that a later but cheaper filter drops, was [mended later](bugs/tables/tables-unreadable-value-in-a-dropped-row.md).
 
 ## Only the rows that passed
 | option | |

@@ -25,7 +25,7 @@ A worker is set aside if it fails twice in a row where another passes; three tim
 fails too. For cuts, the fewest workers are blamed without which the rest reach each other. If nobody passes, the fault is
 shown as shared. A worker that is set aside is examined every 3 s, so no query pays for trying it again.
 
-They also read a byte of the table files that a task has failed or hung on ([why](bugs/faults-sick-tables-not-set-aside.md)).
+They also read a byte of the table files that a task has failed or hung on ([why](bugs/recovery/faults-sick-tables-not-set-aside.md)).
 
 Probes miss some things, such as a disk that is too small. So a worker is also set aside, for a while, when five tasks
 one after another fail on it and then succeed elsewhere.

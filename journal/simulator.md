@@ -114,10 +114,10 @@ Every path that the scheduler counts was reached. The rarest:
 | `restore_failed` | 19,607 | `holder_doubted` | 34,560 |
 | `late_output_refused` | 20,885 | `rollback` | 42,774 |
 
-Of 500,000 fresh seeds over all mixes, four failed on `c3ea485`, none with a wrong answer: [an owner without the store](bugs/faults-cut-off-owner-keeps-a-waiting-query.md), which is fixed, and three
-whose messages are like those of known ones. They are 1100801171 and 1108000787 with `--mix sick --writes` ([a sick worker](bugs/faults-short-hangs-go-unexamined.md)), and 1104600356 with `--mix crowded` (a wait of 20 s, as below).
-Of another 500,000, seven failed on `01305f7`: [tasks that were run again](bugs/faults-rare-needless-reruns.md),
-[an expulsion that was not heard](bugs/faults-expulsion-is-told-only-once.md), and three with `NO_PROGRESS`, like [a known one](bugs/faults-wait-for-a-core-counts-as-a-stall.md).
+Of 500,000 fresh seeds over all mixes, four failed on `c3ea485`, none with a wrong answer: [an owner without the store](bugs/recovery/faults-cut-off-owner-keeps-a-waiting-query.md), which is fixed, and three
+whose messages are like those of known ones. They are 1100801171 and 1108000787 with `--mix sick --writes` ([a sick worker](bugs/recovery/faults-short-hangs-go-unexamined.md)), and 1104600356 with `--mix crowded` (a wait of 20 s, as below).
+Of another 500,000, seven failed on `01305f7`: [tasks that were run again](bugs/recovery/faults-rare-needless-reruns.md),
+[an expulsion that was not heard](bugs/recovery/faults-expulsion-is-told-only-once.md), and three with `NO_PROGRESS`, like [a known one](bugs/recovery/faults-wait-for-a-core-counts-as-a-stall.md).
 In `replay 73300307 --mix crowded`, on a very slow store, a user's oldest query gets nothing for 20.6 s, where `starvation` allows 20. Shares bound a wait in bytes,
 and not in seconds. It has no expected failure ([why](#a-wait-that-was-fair)).
 `replay 1075500093 --mix crowded --zones` fails too: [36 queries are equally old](#thirty-six-oldest-queries), and the checker watches one that waits behind the others.

@@ -13,8 +13,8 @@ All runs here are single ones, on four cores that tests were using too.
   `_RJEM_MALLOC_CONF=prof:true,lg_prof_interval:31`. Of 104 MiB after four minutes, about 45 were encoded plans and 13 merged manifests.
   Logs, manifests and footers had about 5 each. No large part lay outside a cache.
 
-So it found no leak, but [caches that kept what commits had superseded](bugs/growth-caches-keep-what-is-superseded.md). The count of
-listed keys found [a listing that grew](bugs/growth-each-sweep-lists-a-days-writes.md).
+So it found no leak, but [caches that kept what commits had superseded](bugs/writes/growth-caches-keep-what-is-superseded.md). The count of
+listed keys found [a listing that grew](bugs/cluster/growth-each-sweep-lists-a-days-writes.md).
 
 ## After the fixes
 | minute | 6 | 12 | 18 | 24 | 30 | 36 |
@@ -39,7 +39,7 @@ One run of `scripts/bench soak`, on five cores of a machine that builds and test
 | Requests to the store | 1.9 | 2.8 | 3.7 | 1.9 | 3.7 | 3.5 | 3.7 |
 | Keys listed there | 3.8 | 4.9 | 6.1 | 10.5 | 6.6 | 9.4 | 4.5 |
 
-- **Keys in the warehouse grew steadily**, all of them in the tables' folders of metadata: 3,500 in the first five minutes, and 38,000 in the last. [Their causes](bugs/growth-metadata-is-listed-whole.md) were mended after this run.
+- **Keys in the warehouse grew steadily**, all of them in the tables' folders of metadata: 3,500 in the first five minutes, and 38,000 in the last. [Their causes](bugs/writes/growth-metadata-is-listed-whole.md) were mended after this run.
 - **Coordinators** stayed between 206 and 231 MiB from minute 20 to 50, and rose by 30 in the last ten minutes, in which they also got through the most statements. They are far within their budget, but this does not show that they are level.
 - **Workers** grew by about 1.3 MiB a minute to the end. An earlier profile showed footers and partial results. Those caches, and that of table data, are bounded, but an hour of this load does not fill them.
 - **Requests** rose by a quarter in the warehouse and doubled in the store, nearly all in the first 20 minutes. The collector looks at a write again whenever it is half as old again, which adds looks with the logarithm of the cluster's age, for a day.

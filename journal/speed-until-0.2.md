@@ -4,7 +4,7 @@ These are the runs of versions 0.1 and 0.2, with the targets of their day. "Now"
 [performance.md](../docs/performance.md) has the present figures.
 
 ## Cold, on real machines
-Every byte comes from the store, and the rows lie in no order. This is the [standard rig](../docs/benchmarks.md#cold-queries): TPC-H SF100 on 16 workers of
+Every byte comes from the store, and the rows lie in no order. This is the [standard rig](../docs/internals/benchmarks.md#cold-queries): TPC-H SF100 on 16 workers of
 4 cores, with 16 store machines. The VMs' traffic runs through tunnels on their own cores, and the slowest worker reads a third as fast as the fastest.
 With no engine, the store gives 3.06 GB/s at best. Holdfast is commit `cde2369`, with default settings but for the caches. Every answer equalled DuckDB's.
 
@@ -103,7 +103,7 @@ The store shared two cores with the coordinators and the client, and in the firs
 
 ## On one machine
 Real processes on one quiet 32-core machine (AMD EPYC, virtual), default settings, every answer checked against DuckDB.
-A figure is the median of three runs, with the best and the worst in brackets. [benchmarks.md](../docs/benchmarks.md) explains
+A figure is the median of three runs, with the best and the worst in brackets. [benchmarks.md](../docs/internals/benchmarks.md) explains
 the commands, and [scale.md](scale-until-0.2.md) has the simulator and real machines.
 
 Figures are of commit `00c0369` unless another is named. `146d85b` is the latest that was timed here.
@@ -302,7 +302,7 @@ Commit `146d85b` on a quiet 32-core machine. SF10 on 8 workers of 2 cores, local
 | TPC-DS | 12 of 99 | **q39 405 against 287 (1.41x)**, q71 125 against 92 (1.36x), q27 66 against 57 |
 
 **Ten TPC-DS queries did not pass the comparison with DuckDB**, so the command says `NO FIGURE COUNTS` and exits with 1. They are exactly the ten that
-[DuckDB cannot judge](../docs/benchmarks.md#cold-queries), now that quotients of decimals are rounded as Trino's are: q44, q49, q53, q58, q61, q63, q66, q74, q78 and q83. Nothing else
+[DuckDB cannot judge](../docs/internals/benchmarks.md#cold-queries), now that quotients of decimals are rounded as Trino's are: q44, q49, q53, q58, q61, q63, q66, q74, q78 and q83. Nothing else
 checked them in this run, and their times are in the total. The other 89 were right, as was all of TPC-H.
 
 ## Beside other engines †

@@ -27,7 +27,7 @@ News of a save calls off a request to the store that is under way, and the store
 
 The owner could also distrust the report while a live holder has a copy, and have it saved again. That would survive a store
 that really does lose an object, but it lets an output go from saved back to unsaved, which the seal assumes never happens.
-Not built then; [it is now](bugs/known-output-lost-beside-its-holder.md), without that step back.
+Not built then; [it is now](bugs/recovery/known-output-lost-beside-its-holder.md), without that step back.
 
 ## What we got wrong
 - Our first regression test passed without the fix. It left the reader idle, and an idle reader takes the store's answer first.

@@ -1,7 +1,7 @@
 # No stage waits for its slowest worker
 
 ## The problem
-The 16 workers of the [standard rig](../docs/benchmarks.md#cold-queries) are alike on paper. With no engine, the slowest read 91 MB/s from the store,
+The 16 workers of the [standard rig](../docs/internals/benchmarks.md#cold-queries) are alike on paper. With no engine, the slowest read 91 MB/s from the store,
 and the fastest 297. A scan gave each slot one or two tasks, and a speculative attempt came only after four times the mean and 5 s more.
 So every stage ran at the pace of the slowest worker. With [the fetcher](fetching.md) and four tasks a slot, half of the workers still ended
 the scan of q8 after 5.7 s, and the stage after 6.8.

@@ -1,7 +1,7 @@
 # Statements that are being planned while files are deleted
 
-A query pins its snapshots before the ledger has it. An expiry used to wait for all submissions, twice, for up to 30 s. That was [too long](bugs/writes-expiry-awaits-every-submission.md) for the expiry
-and [too short](bugs/writes-slow-submission-loses-its-snapshot.md) for the submission. Only the chosen option was built.
+A query pins its snapshots before the ledger has it. An expiry used to wait for all submissions, twice, for up to 30 s. That was [too long](bugs/writes/writes-expiry-awaits-every-submission.md) for the expiry
+and [too short](bugs/writes/writes-slow-submission-loses-its-snapshot.md) for the submission. Only the chosen option was built.
 
 | option | verdict |
 |---|---|

@@ -7,7 +7,7 @@ One machine holds only a few hundred workers, and by default an even shuffle is 
 2. Does a burst of 12,000 tiles hold there, calm and with frozen workers and a lost coordinator? What do `brief` and a storm of notices cost?
 3. What does a coordinator of 2,500 workers use?
 
-The rig is [bench/fleet](../docs/large-fleet-rig.md) on 100 VMs of 4 cores, with 4 or 25 workers of one core on each. Four coordinators and etcd's three members have VMs of their own.
+The rig is [bench/fleet](../docs/internals/large-fleet-rig.md) on 100 VMs of 4 cores, with 4 or 25 workers of one core on each. Four coordinators and etcd's three members have VMs of their own.
 Traffic runs through tunnels on the VMs' cores. There were three visits, each to other machines, for about 440 core-hours in all. The builds ran one after the other, not in turn.
 
 | visit | builds | steal on workers' machines: median; most | answers |

@@ -25,7 +25,7 @@ These were judged on paper.
 ## What it rests on
 - Nobody else deletes the ticket while the write is live. Whoever does would delete its data files too.
 - If storage refuses the file, the write is accepted without a ticket.
-- A disk that is not mounted has no ticket either, [which the first version forgot](bugs/writes-ticket-and-a-missing-disk.md). So the intent has the inode of a folder above it. Where that has changed, tickets prove nothing.
+- A disk that is not mounted has no ticket either, [which the first version forgot](bugs/writes/writes-ticket-and-a-missing-disk.md). So the intent has the inode of a folder above it. Where that has changed, tickets prove nothing.
 - SeaweedFS's table buckets take only Parquet's names, and its catalog is their folders. It gets no tickets.
 
 ## The cost

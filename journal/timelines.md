@@ -2,7 +2,7 @@
 
 ## The problem
 A restore forgets queries, and their clients send them again under the same ids. The store, the ledger and any worker that was left running still had things under those ids, and
-[the second run took them up](bugs/cluster-two-lives-of-one-id.md). A query that is live in the backup has two futures in the same way: its later stages may be planned differently each time.
+[the second run took them up](bugs/cluster/cluster-two-lives-of-one-id.md). A query that is live in the backup has two futures in the same way: its later stages may be planned differently each time.
 
 ## What was chosen
 PostgreSQL begins a new timeline at each recovery, and so does `holdfast adopt`. The timeline is the high half of the epoch. That is already in the name and the checksum of every output, page and record of a crash,

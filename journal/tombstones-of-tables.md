@@ -17,5 +17,5 @@ The name goes early only if it was taken or the schema is gone, which would fail
 goes, and the tombstone last. It is used only in a folder that is named after the table's private name or UUID, and not for a statement that 0.3 has planned.
 
 ## A `DROP` that the catalog may not purge
-The files must go after the name, since the catalog may refuse. A crash or an outage in between [left them for good](bugs/writes-drop-forgets-its-files.md). Keeping the metadata file until last, and finding it again by
+The files must go after the name, since the catalog may refuse. A crash or an outage in between [left them for good](bugs/writes/writes-drop-forgets-its-files.md). Keeping the metadata file until last, and finding it again by
 a listing, was rejected: the latest file there may be a twin's. So the garbage is listed in `metadata/_dropped-TOKEN.json` first. A sweep that finds that file puts its paths through [the gate](deletion-gate.md) again.

@@ -31,6 +31,6 @@ as the parent or the wrong totals. That is a limit of the format.
 The setting covers reads alone. A commit takes its totals from the list, so it would make a loss look verified for good. Nor does the setting override totals that show a cut.
 
 ## Totals that are too high
-PyIceberg inherits [Java's wrong totals](bugs/tables-totals-that-are-too-high.md), but not the short last block by which Java's lists prove themselves complete.
+PyIceberg inherits [Java's wrong totals](bugs/tables/tables-totals-that-are-too-high.md), but not the short last block by which Java's lists prove themselves complete.
 Comparing with the parent alone would not do, as a writer that appends to a truncated list falls short by the same number. So the ancestors' lists are read,
 eight at a time, back to one that proves itself. That costs a request for each snapshot since Java's last, once for each snapshot that is pinned, and only in such a table.

@@ -25,4 +25,4 @@ No row was lost or doubled, no page changed, and no id was forgotten. The archiv
 **What it changed.** The steps gave every old coordinator its notice at once. One that has a notice takes over nothing, so for as long as the longest query ran, the
 reclaim of one spot machine failed its queries. The steps now wait until the old coordinators are idle. A change to the code would not have helped this upgrade, since the old release decides.
 
-**Not tried:** a pause of over an hour ([its limits](bugs/archive-old-coordinator-wakes.md)), TLS, and Kubernetes.
+**Not tried:** a pause of over an hour ([its limits](bugs/cluster/archive-old-coordinator-wakes.md)), TLS, and Kubernetes.

@@ -1,7 +1,7 @@
 # Acting on a closed port
 
 ## The problem
-A firewall refuses connections too, so [a coordinator that seems to have exited may be alive](bugs/cluster-closed-port-passes-for-an-exit.md). Four places relied on it:
+A firewall refuses connections too, so [a coordinator that seems to have exited may be alive](bugs/cluster/cluster-closed-port-passes-for-an-exit.md). Four places relied on it:
 
 | who | before | now |
 |---|---|---|

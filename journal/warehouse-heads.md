@@ -2,8 +2,8 @@
 
 ## The problem
 [A warehouse](warehouse.md) is safe as long as a position of its log is never free twice. A missing mount or a restore frees positions. Two losses were left open:
-[an empty mount point passed for a new warehouse](bugs/writes-new-ledger-without-the-mount.md), and [records that were put back hid another cluster's
-write](bugs/writes-two-histories-and-two-ledgers.md). The guards were costly too. A look took four requests, one after another, and a ledger's first look read every record.
+[an empty mount point passed for a new warehouse](bugs/writes/writes-new-ledger-without-the-mount.md), and [records that were put back hid another cluster's
+write](bugs/writes/writes-two-histories-and-two-ledgers.md). The guards were costly too. A look took four requests, one after another, and a ledger's first look read every record.
 
 ## Beginning
 Only an operator knows whether an empty folder is new, so `holdfast init` says so. It writes record 1, with no edits and a random token. A separate identity object was the
@@ -25,7 +25,7 @@ Only the last was built. The others were judged on paper.
 Version control systems without locks keep their heads this way. A head also vouches for all before it, so a first look leaps there by checkpoints. And it shows a lost
 last record to a ledger that never saw it.
 
-At first a head that was denied or overdue did not hold up the answer, since the write is visible by then and the older head stays. [That was wrong](bugs/writes-acknowledged-without-a-head.md):
+At first a head that was denied or overdue did not hold up the answer, since the write is visible by then and the older head stays. [That was wrong](bugs/writes/writes-acknowledged-without-a-head.md):
 if lost records are put back over the write's, no head names it, and another ledger sees no fork. Such a write now ends with `COMMIT_UNKNOWN`, after `--stall-seconds`.
 
 Giving up lost records was a file with a computed name, and a chain of ledger keys that every look followed. Now `init --accept-loss` removes the heads and the ledger's keys.

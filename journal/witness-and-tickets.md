@@ -25,7 +25,7 @@ These were judged on paper.
 | Let the witness's entry replace tickets | Most REST users have no warehouse. And a cancel needs proof that nothing was sent, so every commit would have to wait for the witness. |
 | Bind a repeat to the UUID that its first run meant | Schemas have none, and a rename that was reversed has the same. Recording the outcome covers all statements. A repeat whose first run has no recorded end is refused. |
 | Record a failure in the witness before the ledger has it | An owner that has been deposed may reach a verdict that its successor overturns. So only an ending that the ledger has is recorded. |
-| Answer "too late", and still end the write as cancelled | [That breaks W3](bugs/writes-too-late-and-then-cancelled.md). |
+| Answer "too late", and still end the write as cancelled | [That breaks W3](bugs/writes/writes-too-late-and-then-cancelled.md). |
 | End it at once with `COMMIT_UNKNOWN` | Nearly every such write has done nothing, and a little later that can be told. |
 
 ## The cost

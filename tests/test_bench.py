@@ -1,4 +1,4 @@
-"""The benchmarks do what docs/benchmarks.md says, and would notice a wrong answer."""
+"""The benchmarks do what docs/internals/benchmarks.md says, and would notice a wrong answer."""
 
 import itertools
 import math

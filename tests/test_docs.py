@@ -66,7 +66,7 @@ def test_the_open_bugs_are_those_with_an_expected_failure():
     tests = "".join(path.read_text() for path in files)
     tested = set(re.findall(r"journal/bugs/([\w-]+\.md)", tests))
     assert not tested & OPEN_WITHOUT_A_TEST
-    assert tested | OPEN_WITHOUT_A_TEST == {bug.file for bug in bug_index.bugs() if bug.is_open}
+    assert tested | OPEN_WITHOUT_A_TEST == {bug.path.name for bug in bug_index.bugs() if bug.is_open}
 
 
 def test_the_map_names_files_that_exist():
@@ -76,7 +76,7 @@ def test_the_map_names_files_that_exist():
 
 
 def test_the_list_of_promises_names_checks_that_exist():
-    checks = " ".join(re.findall(r"(?m)^\| [A-Z]\d+ \|.*\|(.+)\|$", (paths.ROOT / "docs/promises.md").read_text()))
+    checks = " ".join(re.findall(r"(?m)^\| [A-Z]\d+ \|.*\|(.+)\|$", (paths.ROOT / "docs/guarantees.md").read_text()))
     judge = "".join(file.read_text() for file in (paths.ROOT / "check/judge").glob("*.py"))
     named = re.findall(r"`([\w/.]+)`", checks)
     assert named

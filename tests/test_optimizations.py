@@ -1,6 +1,6 @@
 """Optimizations that depend on size or act at run time: they are counted, can be disabled, and change no answer.
 
-A failure of the search says how to replay it. docs/optimizations.md says how to search for longer.
+A failure of the search says how to replay it. docs/internals/optimizations.md says how to search for longer.
 """
 
 import re
@@ -96,5 +96,5 @@ def test_explain_analyze_shows_the_counts_and_a_session_can_disable_them(cluster
 
 @pytest.mark.xdist_group("optimizations")
 def test_the_documents_list_them_all(cluster):
-    listed = re.findall(r"^\| `(\w+)` \|", (paths.ROOT / "docs/optimizations.md").read_text(), re.MULTILINE)
+    listed = re.findall(r"^\| `(\w+)` \|", (paths.ROOT / "docs/internals/optimizations.md").read_text(), re.MULTILINE)
     assert listed == optimizations(cluster.client())

@@ -16,6 +16,8 @@ since etcd does not show a running member's log. The first has no fix that keeps
 and one of its two disks is then exchanged for a copy from before it. The two disks and the store are the same in both, and in the first etcd must start. Only a store that is written before each confirmation could
 part them, and then [nothing is confirmed while the store takes no writes](faults-rewind-without-a-witness.md).
 
+**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/operations.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
+
 **Workaround.** Do not start a member on a restored or copied disk.
 
 **Test.** `tests/known_issues/test_disk_check.py`. For what is fixed, in `tests/faults/test_old_disks.py`: `test_after_a_power_cut_the_logs_are_compared`, `test_a_store_that_is_not_the_ledgers_lets_no_used_disk_pass` and `test_a_peer_gives_a_number_to_the_last_change_of_a_killed_coordinator`

@@ -1,7 +1,7 @@
 # Under heavy drains, some outputs are made again that would have been read or saved in time, which costs time
 Kind: promise. State: open.
 
-**Found by** judging in hindsight the reruns that the simulator's check [has come to excuse](faults-rare-needless-reruns.md).
+**Found by** judging in hindsight the reruns that the simulator's check [has come to excuse](recovery/faults-rare-needless-reruns.md).
 
 **Showed.** Twelve seeds of `crates/simulator/scenarios/heavy-drains.txt` had 1,211 such outputs, where one run has about 2,100 reruns. Of those outputs 96 were saved after all, and for 534 every reader
 finished before the deadline. The other 581 were lost while they were still wanted, so the earlier check, which called all of them needless, cannot simply come back.

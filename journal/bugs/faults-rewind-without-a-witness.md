@@ -12,10 +12,12 @@ Kind: loss. State: open.
 The new coordinator reads the same bytes in both, so it answers the same, and in the first 404 is right. A folder's inodes would differ after a copy of files, but also after a sound change of disks, and not after a volume's snapshot.
 To hear from a majority of etcd's members at start does not help, since all of them went back. Nor would any witness bring the query back: it could only turn the 404 into a refusal to start.
 
-The last second could be covered only by waiting for the store at each acceptance and each page, as each commit [does](known-11-rewound-ledger-unnoticed.md). No query would then be accepted while the store takes no writes, so it is not built.
+The last second could be covered only by waiting for the store at each acceptance and each page, as each commit [does](cluster/known-11-rewound-ledger-unnoticed.md). No query would then be accepted while the store takes no writes, so it is not built.
 The same second is open in [the check of etcd's disks](../old-disks.md#what-it-rests-on).
 
 The part that has a witness is mended: a forgotten write that is sent again [is recognized by its table or by a warehouse](../fingerprints-of-requests.md).
+
+**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/operations.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
 
 **Workaround.** Run `holdfast adopt` after every restore, and submit the missing queries again.
 

@@ -7,6 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** An owner's logged figures include what its running attempts have reported. Its successor starts from those figures, adopts the attempts, and bills the whole of their next reports.
 
-**A fix** must log only the attempts that have ended, or how much of each running one was billed. To pass over an adopted attempt's first report, [as quotas do](promises-takeover-charges-a-quota-twice.md), would lose all that was not logged.
+**A fix** must log only the attempts that have ended, or how much of each running one was billed. To pass over an adopted attempt's first report, [as quotas do](sharing/promises-takeover-charges-a-quota-twice.md), would lose all that was not logged.
 
 **Test.** `tests/known_issues/test_lost_owners.py::test_a_bill_has_no_more_cpu_time_than_the_workers_have_used`

@@ -1,7 +1,7 @@
 # A flood's refusal is 503 in place of 429 if one user has more than 64 MiB of requests waiting for 10 s
 Kind: promise. State: open.
 
-**Found by** a review of [the fix for floods](promises-flood-gets-503.md).
+**Found by** a review of [the fix for floods](sharing/promises-flood-gets-503.md).
 
 **Showed.** With etcd 0.25 s away, the last of 600 refusals waited over 10 s for their turn, and got 503 (L7). That is mended. A request that finds its user's 64 MiB of bodies taken, which is
 4,096 small ones, still gets 503 after 10 s.

@@ -12,7 +12,7 @@ Workers stop an orphan's tasks 30 s after they have lost its owner, so the two c
 
 Making it wait for a place was tried and undone. After a restart a queued query was claimed first, took the place and paused its result, so a client that read in order waited for ever.
 
-We had tried believing the count for as long as any query is unclaimed. Then nothing ran, no room became free, and [accepted queries failed](promises-lost-owners-count-blocks-orphans.md).
+We had tried believing the count for as long as any query is unclaimed. Then nothing ran, no room became free, and [accepted queries failed](sharing/promises-lost-owners-count-blocks-orphans.md).
 Noting each start in the log would not have helped: the account's queued queries can hold the room that the orphan needs.
 
 **Cost.** While an orphan finds no room, its account's other queries wait 40 s, not 10. The stopped orphan's `state` still reads `running`, as the ledger knows no other for a live query.

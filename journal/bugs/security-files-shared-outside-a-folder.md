@@ -1,7 +1,7 @@
 # A rule does not follow a file to a second table if it lies outside the restricted table's folder, or if a very large table has it without a sign
 Kind: hole. State: open.
 
-**Found by** the fix for [shared files](security-shared-files-in-one-server.md).
+**Found by** the fix for [shared files](security/security-shared-files-in-one-server.md).
 
 **Showed.** Two tables import one file from a third place. One of them is denied, and the other shows the file's rows.
 

@@ -7,7 +7,7 @@ Kind: promise. State: open.
 
 **Cause.** Such lines waited in the coordinator's memory for two seconds, or for as long as the store was down.
 
-**Fix.** Made for `USE`, `PREPARE` and their like, which now wait for the store or the ledger as [a final refusal does](security-refusal-lost-with-its-coordinator.md). Each costs a write to the store, shared with those that wait beside it.
+**Fix.** Made for `USE`, `PREPARE` and their like, which now wait for the store or the ledger as [a final refusal does](security/security-refusal-lost-with-its-coordinator.md). Each costs a write to the store, shared with those that wait beside it.
 A retryable refusal cannot be held to that: with the store and the ledger both down, nothing can keep its line, and the only answer left is another retryable refusal.
 Waiting for whichever is up would add writes to it in each flood. The statement has had no effect, and gets its line when it is sent again.
 

@@ -4,9 +4,9 @@ Kind: hole. State: open.
 **Showed.** The reader of a view sends `WHERE salary > n`, and sees whether anything was scanned. By halving, that gives the greatest value
 in a file or a row group, hidden or not.
 
-**Cause.** Plain comparisons cross [the barrier](security-01-view-leaks-rows.md), and prune files by the bounds of all their rows.
+**Cause.** Plain comparisons cross [the barrier](security/security-01-view-leaks-rows.md), and prune files by the bounds of all their rows.
 
-**Fix.** [The fleet's figures](security-fleet-figures.md) no longer show it. Three things still do: the query's time; its shape, since what is left
+**Fix.** [The fleet's figures](security/security-fleet-figures.md) no longer show it. Three things still do: the query's time; its shape, since what is left
 after pruning decides whether it runs in one task, and so the order of unordered rows and the number of pages; and whether it passes a limit of `--limits`
 on bytes or CPU. Where a file has a value that cannot be read, so does whether the query fails.
 

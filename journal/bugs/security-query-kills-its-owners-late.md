@@ -8,7 +8,7 @@ Kind: crash. State: open.
 **Cause.** [Probation](../probation.md) ends such a query only once its hold has grown to `--stall-seconds`, which by default takes seven owners. It clears one that has run for 3 s or finished a task,
 and a claim that was never written leaves no trace.
 
-**Fix.** We kept such a query off the last coordinator. That [failed a harmless one](faults-last-survivor-fails-a-harmless-query.md), and was undone: the two leave the same log. A longer trial would hold sound queries back under heavy churn.
+**Fix.** We kept such a query off the last coordinator. That [failed a harmless one](recovery/faults-last-survivor-fails-a-harmless-query.md), and was undone: the two leave the same log. A longer trial would hold sound queries back under heavy churn.
 The last coordinator could tell them apart by running the query in a child process, whose death it would see. That is not built.
 
 **Workaround.** Cancel the query while it is held, or at a coordinator that has not taken it over.

@@ -5,7 +5,7 @@ Kind: promise. State: open.
 
 **Showed.** With `query_max_scan_physical_bytes` of one byte, the query completes. The operator's `--limits` hold.
 
-**Cause.** [The barrier](security-01-view-leaks-rows.md) drops them. Whether a query passes a limit that its user chooses would measure the rows that the view hides.
+**Cause.** [The barrier](security/security-01-view-leaks-rows.md) drops them. Whether a query passes a limit that its user chooses would measure the rows that the view hides.
 
 **Fix.** None keeps both promises. Refusing the query would break each dashboard whose connection sets such a limit.
 

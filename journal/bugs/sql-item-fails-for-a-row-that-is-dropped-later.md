@@ -5,7 +5,7 @@ Kind: promise. State: open.
 
 **Showed.** `SELECT r FROM (SELECT k, 10 / k r FROM t) JOIN u USING (k) ORDER BY k DESC LIMIT 1` gives `DIVISION_BY_ZERO` if both tables have a `k` of 0. So does the same over a `UNION ALL`,
 and an item of a `WITH` query that is computed once, for a row that all its readers drop. So does an item beneath `QUALIFY` that an outer `WHERE` tests, since both conditions become one filter.
-So can a `CASE` that gives an array, a map or a row of times in several zones. With none of those between the item and the `LIMIT`, it [no longer fails](sql-top-n-fails-for-a-dropped-row.md).
+So can a `CASE` that gives an array, a map or a row of times in several zones. With none of those between the item and the `LIMIT`, it [no longer fails](sql/sql-top-n-fails-for-a-dropped-row.md).
 
 **Cause.** `optimize/risky_items.rs` carries a failure as a value only through operators with one input.
 

@@ -11,9 +11,11 @@ Kind: wrong. State: open.
 If one still points to the file before it, the query gets `SNAPSHOT_GONE`. We do not read that earlier file instead: the catalog may have only a stale registration of another's table, which would then lose a commit.
 
 **What is left** takes a catalog that the cluster does not know or that gives no answer within a second, or a table that was renamed or given a location of its own; and time travel, which is not checked.
-No reader of the folder can tell then, and DuckDB guesses only with a setting that it calls unsafe: the file has [the same name and contents](tables-10-newest-metadata-passed-over.md) either way.
+No reader of the folder can tell then, and DuckDB guesses only with a setting that it calls unsafe: the file has [the same name and contents](tables/tables-10-newest-metadata-passed-over.md) either way.
 A catalog's writer finishes all its files before it asks for the commit, and the commit changes only the catalog. So if the writer dies just before it or just after, the folder is the same, byte for byte.
 The only rule that is never wrong refuses every catalog's table by location. Those are all that PyIceberg, Trino and a REST server write, and reading them so is promised. An option would only move the same doubt to the operator.
+
+**Precaution.** Do not move or overwrite files that queries read. Publish new data as a finished folder, or in Iceberg through its catalog.
 
 **Workaround.** Read the table through its catalog.
 

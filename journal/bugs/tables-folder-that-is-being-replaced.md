@@ -13,6 +13,8 @@ or has emptied the table's folder, or a folder that the coordinator's last snaps
 **What is left** takes a writer that deletes and writes in place, such as pandas or `aws s3 sync`; or an overwrite of one partition, if the coordinator has not read the table before or it has over 100,000 files.
 The folder then has the very objects of a sound one whose old files have expired, and whose first new file has come. No engine can tell the two apart. Nor is a listing atomic, so it can miss a job whose whole commit falls within it.
 
+**Precaution.** Do not move or overwrite files that queries read. Publish new data as a finished folder, or in Iceberg through its catalog.
+
 **Workaround.** Write a new folder and rename it on a disk, or use Iceberg.
 
 **Test.** `tests/known_issues/test_misleading_files.py::test_a_folder_whose_writer_stages_nothing_gives_no_part_of_its_rows`. For what is fixed: `tests/test_misleading_folders.py::test_an_overwrite_gives_no_part_of_its_files`, and the one before it.

@@ -31,6 +31,8 @@ A move goes in the order of the names, so it empties that page, whichever partit
 **What is left** takes a move that deletes nothing for those 2 s, as when it has crashed or copies a large batch; or partitions without counts; or an external table, whose files change without a word to the metastore.
 Each then has the very objects and metadata of a sound table, as shown above. Trino and Spark give the part in all cases.
 
+**Precaution.** Do not move or overwrite files that queries read. Publish new data as a finished folder, or in Iceberg through its catalog.
+
 **Workaround.** Publish by `ALTER TABLE ... SET LOCATION` of a finished folder, or use Iceberg.
 
 **Test.** `tests/known_issues/test_rows.py::test_a_partitioned_table_that_is_half_way_through_a_move_gives_no_part_of_its_rows`. For what is fixed: `tests/catalogs/test_moved_tables.py`

@@ -1,7 +1,7 @@
 # An Iceberg file in a bucket that is overwritten at its size, within the second of a query's acceptance, is read as if it were unchanged
 Kind: wrong. State: open.
 
-**Found by** a review of [the fix that goes by that time](tables-overwrite-that-fits-the-manifest.md).
+**Found by** a review of [the fix that goes by that time](tables/tables-overwrite-that-fits-the-manifest.md).
 
 **Showed.** After a query's acceptance, a data file on a disk is overwritten and given its old time, as `cp -p` may. The query read the new rows, where S6 promises the old answer or `SNAPSHOT_GONE`.
 It still does after an overwrite within a bucket's second of the acceptance. [The journal](../overwritten-iceberg-files.md#what-it-does-not-see) has the other cases, and one in which a disk's wrong clock still refuses a sound file.
@@ -15,6 +15,8 @@ So a backup by links or a `chmod` fails the running queries of another engine's 
 
 **What is left** takes a writer that breaks Iceberg's rule, with a file of the very same size, within a bucket's second of the acceptance; or clocks that disagree about a disk. A bucket keeps no finer time, and a manifest no version or checksum.
 To refuse all that is written in that second would fail a query that follows a copy. The answer is that of a query sent a second later. Trino and Spark check nothing.
+
+**Precaution.** Do not move or overwrite files that queries read. Publish new data as a finished folder, or in Iceberg through its catalog.
 
 **Workaround.** Never overwrite an Iceberg table's files. No Iceberg writer does.
 

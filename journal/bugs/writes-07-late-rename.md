@@ -8,7 +8,7 @@ Kind: outcome. State: open.
 **Cause.** A rename has two conditions: that its source exists, and that its destination is free. The request for the old table and one for the new
 are the same bytes, so no server can refuse the one and take the other. Only `Idempotency-Key` tells them apart, and that is optional.
 
-**First attempt.** `DROP` and `CREATE` are mended by [the new protocol](writes-04-verdicts-by-guess.md), in which one end of each rename is a private name that can be taken away. Both ends of a
+**First attempt.** `DROP` and `CREATE` are mended by [the new protocol](writes/writes-04-verdicts-by-guess.md), in which one end of each rename is a private name that can be taken away. Both ends of a
 `RENAME` are the user's. Going through a private name would leave the table with neither name in between, and waiting for a request that may be lost
 would hang the statement. A lock would hold back only our own next statement, and would have to do so for ever. A sweep cannot undo the move, which
 looks just like another engine's rename. So the late request stays, and destroys no row. What could be done is done: a `RENAME` that is answered and has moved another
@@ -30,6 +30,8 @@ answered, and a `DROP` that moves another table for a moment. To guard against t
 An independent test showed that the guard also ends if another engine makes the same rename, which passes for the lost request.
 
 **With idempotency keys.** Fixed for a copy that arrives within the lifetime of its [key](../idempotency-keys.md): the request is repeated until it is answered, and every later copy gets that answer. Without keys a late copy has the bytes of a new request, so no server can refuse it, whichever engine has sent it. On any server, a request's first copy moves another table if that takes the name between the look and the request, as no rename can name a UUID.
+
+**Precaution.** With a REST catalog, use a server that has idempotency keys, and turn off retries of `POST` and `DELETE` in gateways before it.
 
 **Workaround.** Use a server with idempotency keys. Otherwise, turn off retries of `POST` in gateways. After `COMMIT_UNKNOWN`, let no other engine reuse the name while the request may still arrive.
 

@@ -6,8 +6,8 @@ Kind: loss. State: open.
 **Cause.** The server checks that a name is free and then takes it, and that a schema is empty and then deletes its folder, without a lock.
 It even takes a schema for empty if the first ten entries of its folder are no tables.
 
-**First attempt.** [One cluster's own statements go in turn](writes-seaweedfs-statements-race.md), and [a schema that Holdfast uses is guarded against its late
-drop](writes-seaweedfs-late-drop-of-a-schema.md). The rest only the server can mend. A lock binds only those who
+**First attempt.** [One cluster's own statements go in turn](writes/writes-seaweedfs-statements-race.md), and [a schema that Holdfast uses is guarded against its late
+drop](writes/writes-seaweedfs-late-drop-of-a-schema.md). The rest only the server can mend. A lock binds only those who
 take it, and neither another engine, nor another cluster, nor a request that is already on its way does. The protocol has no condition that could be added to
 either request, and whatever a client looks at may change before its request arrives. Nor can the loss be seen afterwards, as both are told of
 success, and it looks just like a drop and a create. After a rename the loser's files stay, and can be read by their location. To register it again
@@ -25,6 +25,8 @@ operator removes the folder. Such a `CREATE SCHEMA` ends with `COMMIT_UNKNOWN` a
 
 **Fix.** In part. The statements that rename or drop are refused on that server, unless its URL has `allow-unsafe-ddl=true`. With that option the server's races remain. For ten minutes after a `DROP SCHEMA` has ended with
 `COMMIT_UNKNOWN`, the cluster [puts nothing into a schema of that name](../late-requests.md#renames-and-schemas). See [the redesign](../rest-commit.md).
+
+**Precaution.** Let only one engine at a time rename, drop, tag or expire a given table.
 
 **Workaround.** Set that option only if one cluster is the catalog's only writer, and do not reuse the name of a dropped schema.
 

@@ -12,7 +12,7 @@ drop that races another engine's cannot be told from one that a gateway repeated
 **First attempt.** None is whole. A lost request cannot be told from a slow one, so a statement could only wait for ever. Giving a view a new UUID takes a drop and a
 create, between which it is missing. A version could be added first and chosen by its id afterwards, but a late choice fails only once that version has
 expired, so each replacement would have to erase the view's history, and other engines' would not. A late `DROP SCHEMA` can be held off by keeping
-[a private view](writes-seaweedfs-late-drop-of-a-schema.md) in each later schema of that name. But that covers only the schemas that Holdfast has touched, leaves a gap
+[a private view](writes/writes-seaweedfs-late-drop-of-a-schema.md) in each later schema of that name. But that covers only the schemas that Holdfast has touched, leaves a gap
 after their creation, and keeps other engines from ever dropping them, so it is done only where rows are at stake. `CREATE SCHEMA` no longer takes another engine's schema for its own, and where the catalog keeps refusing one of these
 with a request unaccounted for, it ends with `COMMIT_UNKNOWN`.
 
@@ -25,6 +25,8 @@ ten minutes what the request could undo. What remains:
 - A request for a schema or for the comment on a whole view that is later still, or that a gateway replays after it was answered. [A condition for that comment](../late-requests.md#comments-on-a-whole-view) would put the view's query at stake.
 
 **With idempotency keys.** Fixed, for the lifetime of the [keys](../idempotency-keys.md). Without keys a late copy has the bytes of a new request, so no server can refuse it, whichever engine has sent it.
+
+**Precaution.** With a REST catalog, use a server that has idempotency keys, and turn off retries of `POST` and `DELETE` in gateways before it.
 
 **Workaround.** Use a server with idempotency keys. Otherwise, turn off retries of `POST` and `DELETE` in gateways. After `COMMIT_UNKNOWN`, check the view or schema again later.
 

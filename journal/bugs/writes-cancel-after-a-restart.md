@@ -14,4 +14,6 @@ What is left takes a restart of every coordinator while the write runs, and a RE
 The ledger, the catalog and the storage are then the same as after a restore to before a write that was made, and whose table was then purged. There `cancelled` would be false.
 In an adopted copy a cancel gives `COMMIT_UNKNOWN` too, since the write is the original's.
 
+**Precaution.** After `COMMIT_UNKNOWN`, look at the table before you send the statement again.
+
 **Test.** `tests/known_issues/test_writes.py::test_a_cancel_after_a_restart_wins_though_the_tables_folder_has_been_deleted`. For what is fixed: `tests/faults/test_cancel_after_restart.py`

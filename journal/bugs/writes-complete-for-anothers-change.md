@@ -17,6 +17,8 @@ answer would have to end with `COMMIT_UNKNOWN`, though the change is there.
 
 **With idempotency keys.** Fixed: the request is repeated, and after a refusal of its [key](../idempotency-keys.md) the statement ends with `COMMIT_UNKNOWN`. If the catalog has answered with a 500, or no repeat gets its answer, only the looks are left.
 
+**Precaution.** With a REST catalog, use a server that has idempotency keys, and turn off retries of `POST` and `DELETE` in gateways before it.
+
 **Workaround.** Use a server with idempotency keys. Otherwise, let only one engine at a time rename or drop a given table or schema.
 
 **Test.** `tests/known_issues/test_rest_protocol.py::test_a_rename_that_another_engine_made_is_not_complete_too`. For what is fixed:

@@ -20,6 +20,8 @@ That covers a mount point with stray folders, a bind mount and a disk at a singl
 What is left takes a disk that was never mounted while the cluster looked, that stays away for 30 days, or in whose place an empty disk of the same type is mounted. No engine can do better with the first: it finds the same
 empty folder as if the table had never existed, and then the files must go. The other two look the same as a disk that has been retired.
 
+**Precaution.** Set `gc.enabled = false` on a table whose files another table imports.
+
 **Workaround.** Mount it before the first coordinator starts, or set `gc.enabled = false` on the table whose files are imported.
 
 **Test.** `tests/known_issues/test_files.py::test_an_importer_in_a_folder_of_tables_that_is_not_mounted_keeps_its_files`. For what is fixed:

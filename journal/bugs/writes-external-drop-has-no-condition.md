@@ -10,6 +10,8 @@ Kind: outcome. State: open.
 **Fix.** In part. The table was looked at before the commit's note was written to the ledger, which can take many seconds. It is now looked at again just before the request, and once more if that look was slow.
 What is left is the request's own way.
 
+**Precaution.** Let only one engine at a time rename, drop, tag or expire a given table.
+
 **Workaround.** Declare the table again. Its files are still there.
 
 **Test.** `tests/known_issues/test_lake.py::test_a_drop_spares_a_table_that_takes_the_name_while_its_request_is_on_its_way`. For what is fixed:

@@ -12,6 +12,8 @@ Kind: loss. State: open.
 What is left takes a table that is unreadable or a twin, that is hidden just when the other's [delay](../delayed-deletion.md) ends, and that no running `DROP` of this cluster accounts for: another cluster has hidden it,
 or a request that arrived after its `DROP` had ended. In the catalog it looks the same as one that is dropped for good, and the protocol has no way to say more.
 
+**Precaution.** Set `gc.enabled = false` on a table whose files another table imports.
+
 **Workaround.** Set `gc.enabled = false` on tables that share files.
 
 **Test.** `tests/known_issues/test_files.py::test_a_twin_that_another_cluster_hides_and_puts_back_has_its_files`. For what is fixed:

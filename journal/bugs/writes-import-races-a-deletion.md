@@ -12,6 +12,8 @@ Kind: loss. State: open.
 What is left takes an import that began before the statement and commits after the delay. There is no delay with a threshold of `0s`, on SeaweedFS, which deletes a table's folder as it forgets the table, and where only the catalog may delete.
 No engine can do better: up to the deletion, all that it can see is the same whether or not an import is about to be committed.
 
+**Precaution.** Set `gc.enabled = false` on a table whose files another table imports.
+
 **Workaround.** Raise `--deletion-delay-seconds`, or set `gc.enabled = false` on the source until the import has ended.
 
 **Test.** `tests/known_issues/test_files.py::test_files_that_are_imported_while_their_purge_is_on_its_way_stay`. For what is fixed:

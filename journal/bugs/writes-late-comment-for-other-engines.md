@@ -1,7 +1,7 @@
 # On a REST catalog without idempotency keys, a late comment on a view's column brings back an older definition for other engines, if one of them replaces the view twice before it can be stopped
 Kind: outcome. State: open.
 
-**Found by** a review of [the fix for late comments](security-late-comment-restores-a-view.md).
+**Found by** a review of [the fix for late comments](security/security-late-comment-restores-a-view.md).
 
 **Showed.** The comment's request arrives after several replacements. The server makes the first of them current. Holdfast reads the last, and other engines the first (W2).
 
@@ -12,6 +12,8 @@ any replacement by Holdfast stops it, and so does any other engine's once the vi
 catalog took neither request, and other servers. No update fails because an id is taken, and the only other choice, the last version added, would bring back a still older text.
 
 **With idempotency keys.** Fixed, for the lifetime of the [keys](../idempotency-keys.md). Without keys a late copy has the bytes of a new request, so no server can refuse it, whichever engine has sent it.
+
+**Precaution.** With a REST catalog, use a server that has idempotency keys, and turn off retries of `POST` and `DELETE` in gateways before it.
 
 **Workaround.** Use a server with idempotency keys. Otherwise, after a comment has ended with `COMMIT_UNKNOWN`, run it again. That shuts out the first request.
 

@@ -14,6 +14,8 @@ To create the table in a private namespace would make up only that, but servers 
 
 **With idempotency keys.** Fixed, for the lifetime of the [keys](../idempotency-keys.md): any later try sends the request under the first one's key. A `CREATE` that fails before that, as when its schema is dropped meanwhile, leaves the first copy as it is without keys.
 
+**Precaution.** With a REST catalog, use a server that has idempotency keys, and turn off retries of `POST` and `DELETE` in gateways before it.
+
 **Workaround.** Use a server with idempotency keys.
 
 **Test.** `tests/known_issues/test_refused_writes.py::test_a_late_request_of_a_create_brings_back_no_dropped_schema`. For what is fixed:

@@ -3,8 +3,8 @@ Kind: outcome. State: open.
 
 **Found by** a review of the documents.
 
-**Showed.** It ends with `COMMIT_UNKNOWN` behind a gateway that turns every change away with a bare 401 or 403, [through REST](writes-gateways-refusal.md) or [before a warehouse](writes-gateway-before-a-warehouse.md);
-if [no coordinator has its warehouse](writes-another-warehouse-of-one-name.md); and if its answer is lost and its table has moved out of sight, or [is registered twice](writes-registered-copy.md).
+**Showed.** It ends with `COMMIT_UNKNOWN` behind a gateway that turns every change away with a bare 401 or 403, [through REST](writes/writes-gateways-refusal.md) or [before a warehouse](writes/writes-gateway-before-a-warehouse.md);
+if [no coordinator has its warehouse](writes/writes-another-warehouse-of-one-name.md); and if its answer is lost and its table has moved out of sight, or [is registered twice](writes/writes-registered-copy.md).
 An `INSERT` whose answer is lost and whose table is then dropped was `complete`, even if its commit never arrived. No file is deleted that a table may have.
 
 **Cause.** A request is unaccounted for, and either no request can shut it out or no table is left to look at.
@@ -24,6 +24,8 @@ unanswered, since a table that has left the catalog can be registered again befo
 Where Holdfast signs in, a gateway that lets no commit through now meets [a probe](../idempotency-keys.md#without-keys) first, and the write fails with `PERMISSION_DENIED`.
 
 **With idempotency keys.** A lost request or answer no longer leads here, also if the owner dies, or if an `INSERT`'s table is dropped before its owner has [asked again](../idempotency-keys.md). What is left takes a catalog that gives no answer to the key for `--stall-seconds` or half of its lifetime, or rivals that take the table away as well. A made commit and a lost one then look alike to any client.
+
+**Precaution.** After `COMMIT_UNKNOWN`, look at the table before you send the statement again.
 
 **Workaround.** Look at the table before you send the statement again. Each snapshot has its query's id as `holdfast.query-id`.
 

@@ -6,13 +6,13 @@ Kind: promise. State: open.
 **Cause.** A rename leaves no receipt. A table that is gone may have had the new name before it was dropped. One that is elsewhere has the signature of
 the rename that moved it last, but none of another engine's.
 
-**Fix.** [The cluster's own statements wait for it](writes-own-statement-overtakes-a-rename.md). For another engine, another cluster or another address of the server, none that does not guess. A later signature at the new name proves that the statement was made, and is believed. One at the old name does not
+**Fix.** [The cluster's own statements wait for it](writes/writes-own-statement-overtakes-a-rename.md). For another engine, another cluster or another address of the server, none that does not guess. A later signature at the new name proves that the statement was made, and is believed. One at the old name does not
 prove the opposite, even with a property for each signer: the table may have gone to the new name and been brought back by another engine. Besides, a statement that
 fails must never take effect, and [its request cannot be shut out](writes-07-late-rename.md).
 
 **Found by** the recorded check.
 
-**With idempotency keys.** A refusal of the request's [key](../idempotency-keys.md) stops its copies. It does not prove that none was made, as [the catalog may have lost its keys](writes-catalog-forgets-its-keys.md). It is not repeated while another table has the old name and the new one is free, since it would move that.
+**With idempotency keys.** A refusal of the request's [key](../idempotency-keys.md) stops its copies. It does not prove that none was made, as [the catalog may have lost its keys](writes/writes-catalog-forgets-its-keys.md). It is not repeated while another table has the old name and the new one is free, since it would move that.
 
 **Workaround.** Let only one engine at a time rename or drop a given table.
 

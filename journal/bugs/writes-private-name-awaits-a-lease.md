@@ -9,8 +9,8 @@ W5 allows that since 0.3, and the checker `catalog_is_left_clean` does not.
 **Cause.** The first owner's [lease](../leases-on-files.md) has not ended. Its successor cannot tell a dead owner from one that lives on in the original of a clone.
 
 **Fix.** In part. If the name was taken or the schema is gone, the private name [goes at once](../tombstones-of-tables.md), and the lease keeps only the files. Any other failure may be this cluster's alone, and a clone must
-then be able to complete the write. So that table is [moved to a private namespace](writes-hidden-table-blocks-a-drop.md) to wait. On SeaweedFS, which deletes the files with the name, it waits where it is.
-A shorter lease would make [a loss](writes-commit-outlasts-its-lease.md) likelier.
+then be able to complete the write. So that table is [moved to a private namespace](writes/writes-hidden-table-blocks-a-drop.md) to wait. On SeaweedFS, which deletes the files with the name, it waits where it is.
+A shorter lease would make [a loss](writes/writes-commit-outlasts-its-lease.md) likelier.
 
 **Workaround.** Leave them alone. They go when the lease ends.
 

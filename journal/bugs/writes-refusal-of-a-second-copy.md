@@ -14,6 +14,8 @@ Nor does anything show a first copy if the second is denied or throttled, and th
 
 **With idempotency keys.** Fixed: the second copy gets the first one's answer ([keys](../idempotency-keys.md)). Without them the catalog and the answer are the same as after an ordinary lost race.
 
+**Precaution.** With a REST catalog, use a server that has idempotency keys, and turn off retries of `POST` and `DELETE` in gateways before it.
+
 **Workaround.** Use a server with idempotency keys. Otherwise, turn off retries of `POST` and `DELETE` in gateways in front of the catalog.
 
 **Test.** `tests/known_issues/test_rest_protocol.py::test_a_repeated_rename_is_not_told_as_failed_though_others_have_made_its_refusal_true`. For what is fixed:

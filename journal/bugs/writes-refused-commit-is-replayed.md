@@ -1,7 +1,7 @@
 # On a REST catalog, an `INSERT` that was denied can still take effect if the right is granted and a gateway then resends its commit
 Kind: outcome. State: open.
 
-**Found by** a review of [its sibling](writes-receipt-is-erased.md).
+**Found by** a review of [its sibling](writes/writes-receipt-is-erased.md).
 
 **Showed.** The catalog itself refuses each request, because Holdfast lacks the right, or the table has another name or other columns. The write fails. Somebody then grants the right, or undoes the change,
 before any other commit to the table. A gateway that has kept a copy of the answered request sends it again, and the catalog accepts it. The write's files may have been collected by then.
@@ -18,8 +18,10 @@ Idempotency keys do not help, as a catalog records no denial. Every engine's den
 
 **Cost.** A write that fails after a refused request adds a snapshot without rows. A probe is one more request.
 
-[A write that is throttled until it fails](writes-throttled-write-has-no-fence.md) is in the same position if its fence is throttled too. The collector could send the fence later, but the replay may come first all the same,
+[A write that is throttled until it fails](writes/writes-throttled-write-has-no-fence.md) is in the same position if its fence is throttled too. The collector could send the fence later, but the replay may come first all the same,
 and each sweep would write a manifest list and ask for a commit on behalf of a writer that may change nothing.
+
+**Precaution.** With a REST catalog, use a server that has idempotency keys, and turn off retries of `POST` and `DELETE` in gateways before it.
 
 **Workaround.** Turn off retries of `POST` in gateways in front of the catalog.
 

@@ -8,7 +8,7 @@ Kind: promise. State: open.
 **Cause.** That server deletes a table's files with its name. So a table whose files the gate keeps stays in its schema, under a private name.
 
 **Fix.** In part. The statement waits 45 s for readers, or `--stall-seconds` if that is less, and then goes on, so that they may fail with `SNAPSHOT_GONE`. The schema is the folder of those files, so one of the two must
-give way. To wait without a bound would let one forgotten reader hold up a statement that cannot be cancelled. A table that cannot be checked still fails it before any change, and is named: [that is the gate's rule](writes-unreadable-table-stops-deletion.md).
+give way. To wait without a bound would let one forgotten reader hold up a statement that cannot be cancelled. A table that cannot be checked still fails it before any change, and is named: [that is the gate's rule](writes/writes-unreadable-table-stops-deletion.md).
 
 **Workaround.** Drop the schema after its readers have ended.
 

@@ -8,7 +8,7 @@ Kind: promise. State: open.
 **Cause.** A `DROP` makes sure by the UUID that it drops the table which was meant, and only a load gives that.
 
 **Fix.** Not made. The path of the missing file could stand in for the UUID, but only for a statement that was planned so: for any other, a server that has lost its disk must stay an outage.
-Such a table [may stop the deletion of other files](writes-deleted-table-stops-deletion.md).
+Such a table [may stop the deletion of other files](writes/writes-deleted-table-stops-deletion.md).
 
 **Workaround.** Drop it with another client, without a purge.
 

@@ -1,7 +1,7 @@
 # With vended credentials, a dropped table's files can stay for good if the storage or the coordinator fails just after the drop
 Kind: promise. State: open.
 
-**Found by** a review of [the fix for other catalogs](writes-drop-forgets-its-files.md).
+**Found by** a review of [the fix for other catalogs](writes/writes-drop-forgets-its-files.md).
 
 **Showed.** The table had an imported file, so Holdfast and not the catalog had to delete the others. The coordinator was killed as the catalog dropped the table, and they stayed.
 A table that the catalog purges leaves only its outdated metadata files.
