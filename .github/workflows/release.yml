@@ -1,4 +1,4 @@
-# A tag such as v0.3.0 makes a draft release with the wheels and the chart, and pushes the image.
+# A tag such as v0.4.0 makes a draft release with the wheels and the chart, and pushes the image.
 name: release
 
 on:

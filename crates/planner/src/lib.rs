@@ -4,7 +4,7 @@
 //!   operator which rows must meet, where its columns come from, and whether it is repeatable.
 //! - [`advance`] cuts that graph into stages, as far as the sizes known so far allow. It touches no DataFusion type.
 //!
-//! The crate knows nothing of workers, attempts or the ledger. docs/planning.md tells the whole story.
+//! The crate knows nothing of workers, attempts or the ledger. docs/internals/planning.md tells the whole story.
 
 mod explain;
 mod lower;

@@ -81,7 +81,7 @@ struct Setup {
     // This switch and those below each reach code that plain seeds do not. What they find for a given time was not
     // measured. They are off so that a seed keeps its history, and the plain case its share of a sweep. Turn each
     // on after a change to its subject, and before a release. See, in their order, journal/paused-results.md,
-    // journal/zones.md, journal/exactly-once-writes.md, journal/bugs/promises-21-cut-off-owner-keeps-commit.md and
+    // journal/zones.md, journal/exactly-once-writes.md, journal/bugs/writes/promises-21-cut-off-owner-keeps-commit.md and
     // docs/sharing.md.
     /// Half of the readers come only when the faults are over.
     #[arg(long)]

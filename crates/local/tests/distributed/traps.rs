@@ -1,4 +1,4 @@
-//! The ways in which distributed engines on DataFusion are known to have gone wrong, as listed in docs/planning.md.
+//! The ways in which distributed engines on DataFusion are known to have gone wrong, as listed in docs/internals/planning.md.
 
 use std::collections::HashSet;
 
