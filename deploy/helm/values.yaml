@@ -1,4 +1,4 @@
-# docs/operations.md has the steps. Any option of docs/settings.md can go under a `settings` here, without its dashes.
+# docs/kubernetes.md has the steps. Any option of docs/settings.md can go under a `settings` here, without its dashes.
 
 image:
   # Required: where you have pushed the image of deploy/Dockerfile.
@@ -8,7 +8,7 @@ image:
   pullSecrets: []
 
 # Required: s3://BUCKET/PREFIX. It belongs to this release's ledger alone. If you move either,
-# run `holdfast adopt` before the coordinators start (docs/operations.md).
+# run `holdfast adopt` before the coordinators start (docs/restore.md).
 store: ""
 # The catalog `holdfast`: s3://BUCKET/PREFIX, or the URL of an Iceberg REST catalog. Set this, `catalogs` or both.
 tables: ""

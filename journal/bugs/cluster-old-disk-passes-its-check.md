@@ -16,7 +16,7 @@ since etcd does not show a running member's log. The first has no fix that keeps
 and one of its two disks is then exchanged for a copy from before it. The two disks and the store are the same in both, and in the first etcd must start. Only a store that is written before each confirmation could
 part them, and then [nothing is confirmed while the store takes no writes](faults-rewind-without-a-witness.md).
 
-**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/operations.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
+**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/restore.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
 
 **Workaround.** Do not start a member on a restored or copied disk.
 

@@ -17,7 +17,7 @@ The same second is open in [the check of etcd's disks](../old-disks.md#what-it-r
 
 The part that has a witness is mended: a forgotten write that is sent again [is recognized by its table or by a warehouse](../fingerprints-of-requests.md).
 
-**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/operations.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
+**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/restore.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
 
 **Workaround.** Run `holdfast adopt` after every restore, and submit the missing queries again.
 

@@ -14,7 +14,7 @@ What is left takes a clone at the very same location, which was never adopted, a
 Such a clone [cannot be told from its original](../adopt.md), and the original sees nothing of it. So both must act as a cluster without a clone does.
 They can agree only if each records its ending in what they share before it tells a client. Every cancel, time limit and failure of a write would then wait for the table's storage, though a write must end while that is down.
 
-**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/operations.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
+**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/restore.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
 
 **Workaround.** Run `holdfast adopt` in a clone before it starts.
 

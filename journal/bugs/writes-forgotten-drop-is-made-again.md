@@ -13,7 +13,7 @@ The same holds for renames, views and schemas, and for a write of rows whose tab
 What is left takes a restore, a repeat, and a cluster that has no warehouse, or one that was down or was restored too. The REST catalog is then the only thing that has not gone back, and it is the same whether this request dropped
 the first table or another did. An index there could only be in the properties of tables and schemas, which these very statements remove. To wait for a witness that is down would stop every write to a catalog that is up.
 
-**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/operations.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
+**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/restore.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
 
 **Workaround.** Give the cluster a warehouse that is not restored with its ledger, even an empty one. Otherwise, after a restore, look at the catalog before you repeat such a statement.
 

@@ -11,7 +11,7 @@ confirms another. If the lost records come back, the warehouse is refused until 
 **Fix.** None is possible. It takes a warehouse that has gone back, and a ledger that is new or has gone back too. The folder is byte for byte that of a warehouse to which nobody has written since the backup, and the ledger is empty in both cases. So a cluster that refuses this write
 also refuses the first write of every new cluster to a sound warehouse. A command before that write would know no more, and would break each such start.
 
-**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/operations.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
+**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/restore.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
 
 **Workaround.** Before a new cluster writes to a restored warehouse, check that its tables have their latest rows.
 

@@ -17,7 +17,7 @@ What is left takes an undeclared restore, to the moment of a commit on a view, a
 that commit, and in the other the statement is made and undone, and the backup restored. The ledger, the store and the catalog's names are the same in both, and in the first the statement must be made (B1).
 Only a mark in the catalog could part them, and [a rising number there](../tickets-of-writes.md#what-was-rejected) has no place that outlives a schema.
 
-**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/operations.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
+**Precaution.** Restore and copy a cluster only by [the runbook](../../docs/restore.md): run `holdfast adopt`, give etcd no old disk, and check the tables before you write again.
 
 **Workaround.** Run `holdfast adopt` after every restore, or give the cluster a warehouse that is not restored with its ledger.
 

@@ -75,7 +75,7 @@ def test_every_member_is_killed_at_once(own_etcd, load):
 
 
 def test_members_lose_their_disks_and_are_repaired_one_by_one(own_etcd, load):
-    """The repair is the one in docs/operations.md. In the end no member has the disk that it started with."""
+    """The repair is the one in docs/restore.md. In the end no member has the disk that it started with."""
     for member in own_etcd.members:
         member.kill()
         load.advances()

@@ -38,7 +38,7 @@ pub async fn run(settings: Settings) -> anyhow::Result<ExitCode> {
     ensure!(!ledger.starts_with("file://"), "a ledger in a folder has no members to check");
     ensure!(
         etcd_data_dir.join("member").is_dir(),
-        "the disk is empty: {} has no data of etcd. Replace this member (docs/operations.md). A new ledger starts \
+        "the disk is empty: {} has no data of etcd. Replace this member (docs/restore.md). A new ledger starts \
          without this check, which in the chart is etcd.bootstrap",
         etcd_data_dir.display()
     );
@@ -53,7 +53,7 @@ pub async fn run(settings: Settings) -> anyhow::Result<ExitCode> {
                 return Ok(ExitCode::SUCCESS);
             }
             DiskVerdict::Wait(reason) if reason != last_reason => {
-                println!("The member waits: {reason}. Start the other members, or see docs/operations.md.");
+                println!("The member waits: {reason}. Start the other members, or see docs/restore.md.");
                 last_reason = reason;
             }
             DiskVerdict::Wait(_) => {}
