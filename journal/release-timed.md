@@ -111,3 +111,13 @@ On a busy machine, TPC-H's CPU had seemed to be 0.54 to 0.60 of the peers'. On t
 
 The small files miss their target, which is 1.5 times what the store's latency needs, by far. The query groups by the partition, and [such a plan has too few tasks](bugs/tables-key-ranges-of-small-files.md).
 The cache of archived logs was not timed by itself. In the recorded check, the median acknowledgement of an old query took 38 to 74 ms without it and 6 to 11 ms with it, in runs that were not taken in turn.
+
+## The fixes to 0.3
+`1d57b956` was timed in turn with 0.3.0 on a quiet machine of 32 cores, three runs each. Only the commits differ by more than the runs do: about 7% fewer.
+
+| `scripts/bench` | 0.3.0 | `1d57b956` |
+|---|---|---|
+| `small`: median, in ms | 22.2, 15.6, 15.6 | 21.9, 16.6, 17.8 |
+| `tpch --scale 1`: a warm pass, in s | 1.08, 0.81, 0.79 | 0.78, 0.87, 0.85 |
+| `commits --seconds 10 --commits 0`: commits a second | 9.7, 10.2, 9.4 | 8.6, 9.0, 9.3 |
+| `hit --scale 1.5 --rounds 3 --faults kill`: with a worker killed, in s, on the earlier `74b790ea` | 11.5, 11.4, 12.6 | 11.7, 11.6, 10.9 |
