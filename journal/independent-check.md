@@ -144,7 +144,7 @@ Two bounds of 30 s on a skewed clock allow for the time that a node waited for a
 - The check excuses `COMMIT_UNKNOWN` for a rename that was not made whenever any fault of a coordinator or of etcd overlaps it. Only the 90% that must complete bound how often. This and the last [were closed later](tighter-check.md).
 - The simulator excuses `COMMIT_UNKNOWN` without asking whether a request was ever sent, if the table is gone or the catalog was out of reach. After a long cut it does so even for a read.
 
-**Six promises are narrower**, and [the changelog](../CHANGELOG.md#promises-that-are-narrower) has them.
+**Six promises are narrower**, and [the changelog](../docs/releases/0.3.md#promises-that-are-narrower) has them.
 
 | id | the behaviour | was the narrowing planned? |
 |---|---|---|
