@@ -17,7 +17,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 | How do codes pass between operators? | Between our own, on request (`1172324f`) | As dictionary types of the plan, through DataFusion's (`16ed5d99`, removed by `cf2c5af0`) | [encoded-columns.md](encoded-columns.md#through-datafusions-operators-or-between-our-own) |
 
 ## Bugs
-[Each has an entry of its own](bugs/README.md), with its cause, its fix and its test.
+[Each has an entry of its own](bugs/README.md), with its cause, its fix and its test. The fixed ones are in a folder for each area.
 
 ## Start here
 - [The base: DataFusion's operators under a scheduler of our own](base.md)
