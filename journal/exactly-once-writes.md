@@ -28,7 +28,7 @@ never knows that, and waits.
 ## What REST cannot do
 Its protocol has no condition on a drop or a rename. We considered renaming to a name made from the token first, and
 dropping that. But the rename is as unconditional as the drop, so it only moves the hole. We check the table's UUID and
-the ledger just before sending, and [say what is left](../docs/writes.md#where-rest-allows-less). Our
+the ledger just before sending, and [say what is left](../docs/writes-through-rest.md#where-rest-allows-less). Our
 [own catalog](warehouse.md) has no such hole.
 
 That was wrong: a rename has a condition on its destination, and [the protocol](bugs/writes/writes-04-verdicts-by-guess.md) now rests on it.

@@ -52,7 +52,7 @@ that is made twice, told wrongly or lost. [docs/internals/simulator.md](../docs/
 At first only 1 and 2 seeds of 1,000 missed the fence and the proof of absence. Denials were drawn one by one, and rivals acted at any time. Denials now
 persist, and rivals prefer the moment after a lost answer, which gives 12 and 30.
 
-The model leaves out what [docs/limits.md](../docs/limits.md#limits-of-the-rest-protocol) says cannot be prevented: a gateway's late replay of a request without a
+The model leaves out what [docs/limits.md](../docs/writes-through-rest.md#limits-of-the-protocol) says cannot be prevented: a gateway's late replay of a request without a
 condition, and rivals that act after its repeat. It also has no rename that stops half way, which the Python tests have.
 
 ## Proof after a refusal or a restore

@@ -18,7 +18,7 @@ def test_the_corpus_gets_no_wrong_answer(tmp_path, trino_url):
     verdicts, reasons = Counter(one.verdict for one in outcomes), Counter(one.reason for one in outcomes)
     assert verdicts["same"] >= 6_700
     assert reasons["in several tasks"] >= 3_780
-    # docs/sql.md says what they are.
+    # docs/internals/sql-tests.md says what they are.
     assert verdicts["refused"] <= 390
     assert reasons["its answer depends on the order of a table's rows"] <= 25
 

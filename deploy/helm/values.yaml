@@ -17,7 +17,7 @@ catalogs: {}
 # etcd://HOST:PORT,... for an etcd of your own. If it is empty, the chart runs one.
 ledger: ""
 
-# The text of the access rules (docs/security.md). Without any, every user reads and only admins write.
+# The text of the access rules (docs/access-rules.md). Without any, every user reads and only admins write.
 access: ""
 # The text of the limits for queries (docs/sharing.md).
 limits: ""

@@ -1,1 +1,4 @@
-"""Runs the statements of Trino's own documentation and tests on Trino and on us. docs/sql.md has the outcome."""
+"""Runs the statements of Trino's own documentation and tests on Trino and on us.
+
+docs/internals/sql-tests.md has the outcome.
+"""

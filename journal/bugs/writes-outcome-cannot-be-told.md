@@ -12,7 +12,7 @@ An `INSERT` whose answer is lost and whose table is then dropped was `complete`,
 **First attempt.** Tried: taking such a refusal or absence for a failure, which lost data, as those entries show. What Holdfast sees is the same whether the request landed, will land or is lost.
 So it can only guess, wait for ever, or say so.
 
-**Fix.** In part. The guess is gone: such an `INSERT` ends with `COMMIT_UNKNOWN` too. That is then the true answer, and [a limit of the protocol](../../docs/limits.md#limits-of-the-rest-protocol). See [the redesign](../rest-commit.md).
+**Fix.** In part. The guess is gone: such an `INSERT` ends with `COMMIT_UNKNOWN` too. That is then the true answer, and [a limit of the protocol](../../docs/writes-through-rest.md#limits-of-the-protocol). See [the redesign](../rest-commit.md).
 It still breaks W2, as the state is `failed` though the change may be made. Without idempotency keys it is enough that a coordinator is lost as it sends a `RENAME`, and a
 `DROP SCHEMA CASCADE` can stop half done. To go on looking afterwards
 would change a final state, and would find nothing where the request was lost or the table is gone. A statement whose log shows that it never asked for its change now fails with

@@ -4,7 +4,7 @@ Kind: outcome. State: open.
 **Found by** a review of the documents.
 
 **Showed.** A gateway sends a rename twice, and passes on the refusal of the second copy. Another engine renames the table back before Holdfast looks. Holdfast sends the rename again,
-and so undoes the other engine's (W2). The other [requests without a condition](../../docs/writes.md#where-rest-allows-less) follow the same rule.
+and so undoes the other engine's (W2). The other [requests without a condition](../../docs/writes-through-rest.md#where-rest-allows-less) follow the same rule.
 
 **Cause.** The catalog's own refusal counts as proof that such a request was not carried out, unless its change can be seen.
 

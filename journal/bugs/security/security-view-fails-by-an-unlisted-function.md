@@ -10,6 +10,6 @@ The same scalar calls failed a query on rows that a join drops.
 
 **Fix.** It has a short list of what cannot fail (since [declared on each kernel](../../declared-failures.md)), and anything else seals the view. The optimizer's guess knows those calls too.
 
-**Cost.** A reader's conditions prune nothing beneath a view that chooses its rows by anything that is not on [the list](../../../docs/security.md#views).
+**Cost.** A reader's conditions prune nothing beneath a view that chooses its rows by anything that is not on [the list](../../../docs/access-rules.md#views).
 
 **Test.** `tests/test_barrier.py::test_whatever_a_view_calls_its_failure_tells_of_no_hidden_row`
