@@ -34,6 +34,7 @@ from .cold_mix import many_machines as cold_mix_on_many
 from .cold_mix import one_machine as cold_mix
 from .day import commands as day
 from .fleet import commands as fleet
+from .fleet_mix import commands as fleet_mix
 from .race import race
 from .tiles import outages, rate, reuse, steady
 from .uneven import commands as uneven
@@ -76,6 +77,7 @@ MODULES = (
     huge_catalog,
     machines,
     fleet,
+    fleet_mix,
     remote,
     simulated,
 )

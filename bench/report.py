@@ -15,8 +15,8 @@ HEADLINE_CLASSES = ("dashboard", "adhoc", "long")
 PRICES = {"cpu_seconds": 0.015 / 3600, "GET": 4e-7, "HEAD": 4e-7, "LIST": 5e-6, "PUT": 5e-6, "POST": 5e-6}
 
 
-def report(records: Sequence[Record], folder: Path, where: str) -> bool:
-    """Returns whether Holdfast kept every promise."""
+def report(records: Sequence[Record], folder: Path, where: str, more: Sequence[str] = ()) -> bool:
+    """Returns whether Holdfast kept every promise. `more` has paragraphs to add."""
     groups: dict[tuple[str, str], list[Record]] = defaultdict(list)
     for record in sorted(records, key=lambda record: (record.engine, record.profile != "calm", record.seed)):
         groups[record.engine, record.profile].append(record)
@@ -31,6 +31,7 @@ def report(records: Sequence[Record], folder: Path, where: str) -> bool:
     header = ["per query", "churn", "busy", "CPU s", "network MB", "reads", "writes", "cents for 1,000"]
     paragraphs.append(table(header, (_cost_row(key, its) for key, its in groups.items())))
     paragraphs.append("\n".join(_headline(groups, key) for key in groups))
+    paragraphs += more
     violations = [(record.engine, violation) for record in records for violation in record.violations]
     paragraphs += [f"NO FIGURE OF {engine} COUNTS: {violation}" for engine, violation in violations[:5]]
     checked = sum(math.isfinite(outcome.seconds) for record in records for outcome in record.outcomes)

@@ -54,7 +54,7 @@ SPELLINGS = {"md5": "lower(to_hex(md5(to_utf8({}))))", "ascii": "codepoint(CAST(
 
 class TrinoNode(Node):
     def notice(self, seconds: float, *, token: str | None = None) -> None:
-        Connections().request("PUT", self.url, "/v1/info/state", "SHUTTING_DOWN", {"X-Trino-User": "bench"})
+        give_notice(self.url)
 
 
 class Trino:
@@ -105,19 +105,7 @@ class Trino:
 
     @contextlib.contextmanager
     def sender(self, history: History) -> Iterator[Sender]:
-        def send(query: Query, accepted: Callable[[], None]) -> pa.Table:
-            try:
-                table = self.query(query.sql)
-            except trino.exceptions.TrinoUserError:
-                raise
-            # The client raises this base class, not TrinoInternalError, for a lost worker.
-            except trino.exceptions.TrinoQueryError as error:
-                raise Retry(error.error_name) from error
-            # It lists files as it goes, so any that came before the end may be in the answer.
-            accepted()
-            return table
-
-        yield send
+        yield sender(lambda query: self.query(query.sql))
 
     def query(self, sql: str) -> pa.Table:
         return query(self._address, self._port, sql)
@@ -135,6 +123,29 @@ def query(address: str, port: int, sql: str) -> pa.Table:
         rows = cursor.fetchall()
         names = [column.name for column in cursor.description or ()]
     return pa.table([[row[n] for row in rows] for n in range(len(names))], names=names)
+
+
+def sender(ask: Callable[[Query], pa.Table]) -> Sender:
+    def send(query: Query, accepted: Callable[[], None]) -> pa.Table:
+        try:
+            table = ask(query)
+        except trino.exceptions.TrinoUserError:
+            raise
+        # The client raises this base class, not TrinoInternalError, for a lost worker.
+        except trino.exceptions.TrinoQueryError as error:
+            raise Retry(error.error_name) from error
+        # It lists files as it goes, so any that came before the end may be in the answer.
+        accepted()
+        return table
+
+    return send
+
+
+def give_notice(url: str) -> None:
+    """Tells a worker to finish its tasks and to take no more."""
+    reply = Connections().request("PUT", url, "/v1/info/state", "SHUTTING_DOWN", {"X-Trino-User": "bench"})
+    # One that is still starting has other errors, and goes without a notice.
+    assert reply.status != 403, reply.body
 
 
 def declare_tables(query: Callable[[str], pa.Table], oracle: Oracle, root: str) -> None:
@@ -184,7 +195,9 @@ def settings(
         s3 = {f"s3.{key}": env[variable] for key, variable in keys.items()} | {"s3.path-style-access": True}
         hive |= {"fs.native-s3.enabled": True, **s3}
         spool |= {f"exchange.{key}": value for key, value in s3.items()}
-    return {"config": config, "catalog/hive": hive} | ({"exchange-manager": spool} if exchange else {})
+    # By default it lets nobody give a worker notice.
+    files = {"config": config, "catalog/hive": hive, "access-control": {"access-control.name": "allow-all"}}
+    return files | ({"exchange-manager": spool} if exchange else {})
 
 
 @contextlib.contextmanager

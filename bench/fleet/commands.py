@@ -32,6 +32,7 @@ def add_commands(commands: Commands) -> None:
     add = add_command(commands, "fleet-kit", run_kit).add_argument
     add("kit", type=absolute, help="the folder to fill")
     add("--binary", type=absolute, default=paths.BINARY, help="the build to measure")
+    add("--no-tables", action="store_true", help="for fleet-mix, whose machines make their own")
     add("--largest", type=float, nargs="?", const=1, metavar="SCALE", help="with the tables of the largest query")
 
     add = add_command(commands, "fleet-report", run_report).add_argument
@@ -47,7 +48,10 @@ def add_commands(commands: Commands) -> None:
 
 def run_kit(options: Options) -> bool:
     """Gathers the programs and the tables that each machine of a large fleet needs."""
-    _fill_kit(options.kit, options.binary, options.largest)
+    if options.no_tables:
+        _add_programs(options.kit, options.binary)
+    else:
+        _fill_kit(options.kit, options.binary, options.largest)
     return True
 
 
@@ -137,6 +141,11 @@ def _fill_kit(kit: Path, binary: Path, largest_scale: float | None = None) -> No
         (kit / "scale").write_text(str(largest_scale))
     else:
         shutil.copytree(_tables(), kit / "tables", dirs_exist_ok=True)
+    _add_programs(kit, binary)
+
+
+def _add_programs(kit: Path, binary: Path) -> None:
+    kit.mkdir(parents=True, exist_ok=True)
     shutil.copy(binary, kit / "holdfast")
     shutil.copy(paths.tool("etcd"), kit / "etcd")
     go.run("build", "-o", kit / "store", Path(__file__).with_name("store.go"))

@@ -34,6 +34,11 @@ class Layout:
     stores: list[str] = field(default_factory=list)
     # For a few workers on each machine: each keeps to a core of its own, and the meter reads its metrics.
     core_each: bool = False
+    # What the coordinators serve. Files can be added to the tables of s3://run/lake, which has no copies.
+    tables: str = "s3://tables/t"
+    # For `fleet-mix`: each of Trino's heaps, and properties to add to its files, such as {"config": {NAME: VALUE}}.
+    trino_heap: str = "8G"
+    trino_properties: dict[str, dict[str, object]] = field(default_factory=dict)
     coordinator_options: list[str] = field(default_factory=list)
     worker_options: list[str] = field(
         default_factory=lambda: ["--cores", "1", "--memory", "560MiB", "--cache-disk", "256MiB"]

@@ -30,7 +30,8 @@ class Machine:
         self.store_url = _url("127.0.0.1" if is_private else layout.store_of(name), layout.port)
         store = {"AWS_ENDPOINT_URL": self.store_url, "AWS_ALLOW_HTTP": "true", "AWS_REGION": "us-east-1"}
         keys = {"AWS_ACCESS_KEY_ID": "made-up", "AWS_SECRET_ACCESS_KEY": "made-up"}
-        self.processes = Processes(self.dir, {**os.environ, **store, **keys})
+        self.env = {**os.environ, **store, **keys}
+        self.processes = Processes(self.dir, self.env)
         self.stable_url = _url(layout.coordinators[0], layout.stable_port)
         layout.results.mkdir(parents=True, exist_ok=True)
 
@@ -96,14 +97,17 @@ class Machine:
         return played
 
     def start_node(self, role: str, slot: int, *more: str) -> Process:
-        # A replacement has another address, as on a cloud. Appending is atomic, so threads get numbers of their own.
-        with open(self.dir / "starts", "ab", buffering=0) as starts:
-            starts.write(b".")
-            port = self.layout.port + 100 + starts.tell() % NODE_PORTS
+        port = self._new_port()
         if role == "coordinator":
             return self._start_coordinator(role, slot, port)
         options = ["--join", self.stable_url, "--data-dir", self.dir / str(port), *self.layout.worker_options]
         return self._start_holdfast(role, slot, port, "worker", *options, *more)
+
+    def _new_port(self) -> int:
+        """A replacement has another address, as on a cloud. Appending is atomic, so each thread gets its own."""
+        with open(self.dir / "starts", "ab", buffering=0) as starts:
+            starts.write(b".")
+            return self.layout.port + 100 + starts.tell() % NODE_PORTS
 
     def _worker_slots(self, each: int) -> range:
         """Slots are dealt to the machines in turn, so a fleet of any size has those from 0."""
@@ -113,7 +117,7 @@ class Machine:
     def _start_coordinator(self, role: str, slot: int, port: int, *options: str) -> Process:
         members = (_url(host, self.layout.port + 20 + n) for n, host in enumerate(self.layout.etcd))
         ledger = "etcd://" + ",".join(member.removeprefix("http://") for member in members)
-        places = ["--ledger", ledger, "--tables", "s3://tables/t"]
+        places = ["--ledger", ledger, "--tables", self.layout.tables]
         return self._start_holdfast(
             role, slot, port, "coordinator", *places, *options, *self.layout.coordinator_options
         )

@@ -68,10 +68,10 @@ class Process:
 
 
 class Processes:
-    """Those of one machine, which all get the same variables."""
+    """Those of one machine, which all get the same variables, and are all of one `kind`."""
 
-    def __init__(self, folder: Path, env: dict[str, str]) -> None:
-        self._records, self.logs, self._env = folder / "processes", folder / "logs", env
+    def __init__(self, folder: Path, env: dict[str, str], kind: type[Process] = Process) -> None:
+        self._records, self.logs, self._env, self._kind = folder / "processes", folder / "logs", env, kind
         for made in (self._records, self.logs):
             made.mkdir(parents=True, exist_ok=True)
 
@@ -81,7 +81,7 @@ class Processes:
         with open(self.logs / f"{role}-{slot}.log", "ab") as log:
             streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
             child = subprocess.Popen([*map(str, command)], env=self._env, start_new_session=True, **streams)  # type: ignore[call-overload]
-        process = Process(role, slot, url, child.pid, int(_stat(child.pid)[19]), str(folder))
+        process = self._kind(role, slot, url, child.pid, int(_stat(child.pid)[19]), str(folder))
         # The meter reads these files at any moment.
         (draft := self._records / f"{process.id}.draft").write_text(json.dumps(asdict(process)))
         draft.rename(draft.with_suffix(".json"))
@@ -89,7 +89,7 @@ class Processes:
 
     def running(self, role: str = "*") -> list[Process]:
         """The oldest first."""
-        known = (Process(**json.loads(file.read_text())) for file in self._records.glob(f"{role}-*.json"))
+        known = (self._kind(**json.loads(file.read_text())) for file in self._records.glob(f"{role}-*.json"))
         return sorted((process for process in known if process.alive), key=lambda process: process.started)
 
 

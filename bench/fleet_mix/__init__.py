@@ -1,0 +1,1 @@
+"""The mix on the machines of `bench/fleet`, where Holdfast and fault-tolerant Trino take turns."""
