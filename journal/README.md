@@ -59,6 +59,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [A terabyte on real machines](terabyte.md)
 - [A loss late in a query](late-losses.md)
 - [The worst class under churn, on a cold and busy fleet](the-number.md)
+- [The number on real machines, beside fault-tolerant Trino](the-number-beside-trino.md)
 - [Recovery that does not feed itself](bounded-recovery.md)
 
 ## Writing

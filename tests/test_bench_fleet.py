@@ -1,12 +1,17 @@
 """The rig for large fleets, with one machine in every job."""
 
+import itertools
 import json
+import pickle
 import subprocess
 import sys
 import time
+from dataclasses import replace
 
+from bench import churn
 from bench.fleet.layout import Layout
 from bench.fleet.report import read_lines
+from bench.record import load_records
 from harness import paths
 
 HERE = "127.0.9.1"
@@ -75,3 +80,40 @@ def test_the_largest_query_is_set_beside_its_calm_round_and_checked(tmp_path):
     run["rows"][-1][2] += 1
     (results / "largest-slow.jsonl").write_text("".join(json.dumps(line) + "\n" for line in (*progress, run)))
     assert bench(tmp_path, "fleet-report", results) == 1
+
+
+def test_the_mix_meets_a_loss_and_a_slow_worker_and_counts_only_once_its_answers_are_checked(tmp_path):
+    here, results, layout = "127.0.9.3", tmp_path / "results", tmp_path / "layout.json"
+    folders = (str(tmp_path / name) for name in ("kit", "run", "results"))
+    Layout(here, here, [here], [here], [here], *folders, bind=here, copies=0, tables="s3://run/lake").write(layout)
+
+    def step(words):
+        return bench(tmp_path, "fleet-mix", layout, here, *words.split())
+
+    def loses_a_worker_at_once(seed):
+        return [it.kind for it in churn.schedule("harsh", churn.Span(2, 0, 1), seed)] == ["vanish"]
+
+    seed = next(filter(loses_a_worker_at_once, itertools.count()))
+    assert bench(tmp_path, "fleet-kit", tmp_path / "kit", "--no-tables") == 0
+    assert step("tables --scale 0.02") == 0
+    try:
+        machine(layout, here, "up")
+        machine(layout, here, "workers 3")
+        load = "--rate 2 --duration 6 --warm-seconds 0 --rounds 0 --grace 600"
+        assert step(f"run --each 3 --profile harsh --seed {seed} {load}") == 0
+    finally:
+        machine(layout, here, "down")
+
+    [record] = load_records([results])
+    assert sorted(fault["kind"] for fault in record.faults) == ["crawl", "vanish"]
+    assert bench(tmp_path, "fleet-mix-report", results) == 1
+
+    [saved], [kept] = results.glob("*/*.record.json"), results.glob("*/answers.pickle")
+    unchecked, answers = saved.read_bytes(), pickle.loads(kept.read_bytes())
+    assert len(answers) == len(record.outcomes)
+    assert (step("check"), bench(tmp_path, "fleet-mix-report", results)) == (0, 0)
+
+    long = next(answer for answer in answers if answer.query.kind == "long")
+    saved.write_bytes(unchecked)
+    kept.write_bytes(pickle.dumps([replace(long, value=long.value[1:])]))
+    assert step("check") == 1
