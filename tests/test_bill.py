@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Up, wait_until
+from harness import Up, tpc, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.workloads.stalled import WIDE_SHUFFLE
 
@@ -74,3 +74,21 @@ def test_up_grows_with_the_work_and_drains_what_is_no_longer_wanted(tmp_path, tp
 
         assert "has gone (exit status: 0)" in up.process.log.read_text()
         assert client.query("SELECT count(*) FROM nation").rows == [(25,)]
+
+
+def test_a_bill_has_no_more_cpu_time_than_the_workers_have_used(new_cluster):
+    cluster = new_cluster(tpc.tables("tpch", 0.1)).start(3, 1)
+    client, [worker] = cluster.client(), cluster.workers
+    query = client.submit("SELECT max(a.l_partkey + b.l_suppkey) FROM lineitem a, lineitem b")["id"]
+
+    def work(seconds: float) -> dict:
+        until = worker.cpu_seconds() + seconds
+        wait_until(lambda: worker.cpu_seconds() > until, "the worker to work")
+        return client.status(query)
+
+    for seconds in 5, 3:
+        owner = work(seconds)["owner"]
+        cluster.node(owner).kill()
+        client.wait_for(query, lambda status, owner=owner: status["owner"] != owner, "a takeover")
+
+    assert work(3)["bill"]["core_seconds"] <= worker.cpu_seconds()

@@ -70,11 +70,14 @@ impl Query {
         let metrics = |it: &Running| believable(metrics, is_own.then(|| shared.now - it.started), age);
         if let Some((before, metrics)) = self.attempts.note_metrics(shared, id, worker, metrics) {
             self.workload.note(id.task.stage, before.metrics, metrics);
-            self.workload.note_charge(!is_own, before.metrics, metrics);
+            // An adopted attempt's first report has all that it has used so far, which earlier owners have charged and billed.
+            if is_own || before.metrics != TaskMetrics::default() {
+                self.workload.note_charge(metrics.minus(before.metrics).cpu_us);
+                self.recorder.bill(metrics.minus(before.metrics), shared.fleet.is_on_demand(worker));
+            }
             self.speculation.note_progress(shared, id.task.stage, worker, metrics.minus(before.metrics));
             let on_worker = self.context().limits.worker_memory_bytes.map_or(0, |_| self.attempts.memory_on(worker));
             self.usages.note_report(&self.graph, &self.attempts, id.task, metrics, on_worker);
-            self.recorder.bill(metrics.minus(before.metrics), shared.fleet.is_on_demand(worker));
             self.latency
                 .note(self.as_shown(id.task.stage, before.started, metrics.minus(before.metrics)), before.rerun);
         }

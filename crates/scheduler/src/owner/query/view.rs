@@ -82,6 +82,11 @@ impl Query {
                 .saturating_sub(self.attempts.counted().fetched_bytes)
                 .max(base.shuffled_bytes),
             published_bytes: base.published_bytes + self.flow.published_bytes(),
+            // What an earlier owner billed after its last record is lost with it. But `used` has the tasks that were adopted.
+            billed_cpu_us: base.billed_cpu_us.max(used.cpu_us),
+            store_gets: base.store_gets.max(used.store_gets),
+            store_puts: base.store_puts.max(used.store_puts),
+            cross_zone_bytes: base.cross_zone_bytes.max(used.cross_zone_bytes),
             ..base
         }
     }

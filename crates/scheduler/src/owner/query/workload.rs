@@ -117,11 +117,8 @@ impl Workload {
         std::mem::take(&mut self.served)
     }
 
-    /// An adopted attempt's first report has all that it has used so far, which earlier owners have charged.
-    pub fn note_charge(&mut self, is_adopted: bool, before: TaskMetrics, now: TaskMetrics) {
-        if !is_adopted || before.cpu_us > 0 {
-            self.uncharged_cpu_us += now.minus(before).cpu_us;
-        }
+    pub fn note_charge(&mut self, cpu_us: u64) {
+        self.uncharged_cpu_us += cpu_us;
     }
 
     pub fn take_uncharged_cpu_us(&mut self) -> u64 {
