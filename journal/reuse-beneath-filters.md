@@ -30,7 +30,7 @@ An independent check found three more ways in which hidden rows failed a query, 
 |---|---|
 | A column's type said too little: 2⁵³ + 1 among doubles, a decimal of 46 digits, and an unsigned integer imported into Iceberg each failed the scan. | The snapshot says whether every value is read. A folder looks at its footers, and Iceberg refuses if it has a name mapping. |
 | Reused bytes count towards a scan limit. A viewer whose filter rules out every file passed it with others' entries. | A query with a limit on scans, CPU or memory is not rewritten. |
-| Others' rows had 20,000 partners each in a join. A query that takes 0.2 s passed its time limit of 8 s. | The joined table must seem to have at most 16 rows for a key. A bound of 1.5 refused 200 unique keys in Iceberg, which were taken for 35 to 98. It is a mean, so one repeated key among many still costs time. |
+| Others' rows had 20,000 partners each in a join. A query that takes 0.2 s passed its time limit of 8 s. | The joined table must seem to have at most 16 rows for a key. A bound of 1.5 refused 200 unique keys in Iceberg, which were taken for 35 to 98. It is a mean, so [each task also looks at its hash table](bugs/security/reuse-shared-join-meets-a-repeated-key.md). |
 
 To aggregate before the join would bound that for sure. But 200 lanes and 600 customers make more groups than are worth sharing.
 

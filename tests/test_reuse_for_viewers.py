@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import QueryFailed, wait_until
+from harness.cluster import DISTRIBUTE
 from harness.tables.iceberg import NAMESPACE, folder_catalog
 
 OWN = "owner = current_user"
@@ -166,6 +167,18 @@ def test_no_scan_fails_on_another_viewers_value_in_an_imported_file(start, table
 def test_a_join_does_not_multiply_another_viewers_rows(start, write_table):
     write_table("tags", "SELECT IF(range < 500, 'cat', ['ann', 'bob'][range - 499]) AS tagged FROM range(502)")
     viewers = start(FILTERED)
+    viewers.tables = "tags AS (SELECT unnest(['ann', 'bob']) AS tagged)"
+    sql = "SELECT owner, count(*), max(cents) FROM sales JOIN tags ON owner = tagged GROUP BY 1"
+    viewers.until_partials_serve("ann", sql)
+    assert viewers.stats("bob", sql)["reused_bytes"] == 0
+
+
+@pytest.mark.parametrize("settings", [{}, DISTRIBUTE], ids=["one task", "stages"])
+def test_one_repeated_key_does_not_multiply_another_viewers_rows(start, write_table, settings):
+    """The mean is two rows for a key, but each of Cat's 40,000 rows would have 500 partners."""
+    tagged = "IF(range < 500, 'cat', coalesce(['ann', 'bob'][range - 499], 'other ' || range))"
+    write_table("tags", f"SELECT {tagged} AS tagged FROM range(1000)")
+    viewers = start(FILTERED, **settings)
     viewers.tables = "tags AS (SELECT unnest(['ann', 'bob']) AS tagged)"
     sql = "SELECT owner, count(*), max(cents) FROM sales JOIN tags ON owner = tagged GROUP BY 1"
     viewers.until_partials_serve("ann", sql)

@@ -36,6 +36,9 @@ pub struct Reusable {
     pub groups: u64,
     /// A guess at the rows that pass the scan's filters.
     pub passing_rows: u64,
+    /// Whether the scan's last filter is a viewer's, which is not in the key and is applied again above the top. Entries are
+    /// made without it, by a task that has seen that no join would multiply the other viewers' rows.
+    pub has_viewers_filter: bool,
 }
 
 /// A test of whether a column is less or greater than a constant, such as either end of a sliding window.

@@ -88,6 +88,23 @@ impl ScanSpec {
         Ok(Self { filters: encode(filters)?, ..self })
     }
 
+    /// The same spec with one more filter, which comes last.
+    pub fn and_filter(mut self, filter: Arc<dyn PhysicalExpr>) -> Result<Self> {
+        self.filters.extend(encode(&[filter])?);
+        Ok(self)
+    }
+
+    #[must_use]
+    pub fn without_last_filter(mut self) -> Self {
+        self.filters.pop();
+        self
+    }
+
+    /// Of the columns that filters read.
+    pub fn read_schema(&self) -> SchemaRef {
+        schema_of(self.columns.iter())
+    }
+
     /// The same spec without what cannot change the rows of any split.
     #[must_use]
     pub fn without_advice(&self) -> Self {
@@ -116,7 +133,7 @@ impl ScanSpec {
     }
 
     fn decode(&self, encoded: &[Vec<u8>], context: &TaskContext) -> Result<Vec<Arc<dyn PhysicalExpr>>> {
-        let schema = schema_of(self.columns.iter());
+        let schema = self.read_schema();
         let decode = |bytes: &Vec<u8>| {
             let node =
                 PhysicalExprNode::decode(bytes.as_slice()).map_err(|error| internal_datafusion_err!("{error}"))?;

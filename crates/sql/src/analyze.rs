@@ -1,6 +1,6 @@
 //! The path from text to plan: parse, pin, bind, optimize.
 
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use holdfast_connector::Request::CreateView;
 use holdfast_connector::{CompactionSource, TableName, WritePlan, has_files, snapshot_id_of, with_all_statistics};
 use holdfast_functions::{Clock, Context, Flag, Locale, Zone};
@@ -55,8 +55,8 @@ pub struct LateFiltered {
     pub analyzed: Analyzed,
     /// The stored columns that the filter reads.
     pub columns: Vec<String>,
-    /// Tells the filter from other viewers'.
-    pub filter: String,
+    /// The filter, over those columns.
+    pub filter: Expr,
     /// Whether the query groups by all of those anyway.
     pub adds_no_key: bool,
 }

@@ -51,6 +51,11 @@ impl ProbeExec {
         Self { input: Arc::clone(join.children()[1 - build]), spec, table, properties: plain_properties(join.schema()) }
     }
 
+    /// Whether its table has many rows for some key.
+    pub fn has_long_chain(&self) -> bool {
+        self.table.has_long_chain()
+    }
+
     pub fn run(&self, context: Arc<TaskContext>, form: Form) -> Result<Batches> {
         use JoinType::{Full, Right, RightAnti, RightMark};
         let needs_input =

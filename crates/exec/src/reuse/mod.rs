@@ -86,7 +86,8 @@ impl Assembler {
         let (extents, ids): (Vec<Split>, Vec<ExtentId>) = missing.into_iter().unzip();
         let splits = Split::joined(&extents);
         let groups = Groups::new(&splits, ids, reusable);
-        let mut scan = self.env.scans.scan(spec, splits, &DECODING)?;
+        let all_viewers = reusable.has_viewers_filter.then(|| spec.clone().without_last_filter());
+        let mut scan = self.env.scans.scan(all_viewers.as_ref().unwrap_or(spec), splits.clone(), &DECODING)?;
         let may_start_early = matches!(source, SplitSource::List(port) if self.assignment.head_starts.contains(port));
         if may_start_early && !self.inputs.is_empty() && path.iter().all(|operator| operator.scalars.is_empty()) {
             scan = scan.with_head_start();
@@ -95,7 +96,11 @@ impl Assembler {
         let outer = self.reusing.replace(Reusing { path, scan, filters: filters.clone() });
         let plan = self.operator(subplan).await?;
         self.reusing = outer;
-        let made = self.run_in_groups(plan, subplan, reusable, groups)?;
+        let made = if reusable.has_viewers_filter && plan.exists(|operator| Ok(may_multiply_rows(operator)))? {
+            self.run_without_keeping(plan, subplan, self.env.scans.scan(spec, splits, &DECODING)?, &schema)?
+        } else {
+            self.run_in_groups(plan, subplan, reusable, groups)?
+        };
         leaf::from_stream(schema, made.chain(kept).boxed())
     }
 
@@ -110,6 +115,29 @@ impl Assembler {
     pub(crate) fn distribution_of(&self, join: NodeIndex, planned: JoinDistribution) -> JoinDistribution {
         let is_reused = self.reusing.as_ref().is_some_and(|reusing| reusing.path.contains(&join));
         if is_reused && planned == JoinDistribution::Local { JoinDistribution::Colocated } else { planned }
+    }
+
+    /// Runs the subplan over another scan, whose rows must not be kept under its key.
+    fn run_without_keeping(
+        &self,
+        plan: Exec,
+        subplan: &Operator,
+        scan: ScanExec,
+        schema: &SchemaRef,
+    ) -> Result<Batches> {
+        let replace = |operator: Exec| match operator.is::<ScanExec>() {
+            true => Ok(Transformed::yes(Arc::new(scan.clone()) as Exec)),
+            false => Ok(Transformed::no(operator)),
+        };
+        let plan = self.tune(plan.transform_up(replace).data()?, subplan)?;
+        let (batches, schema) = (plan.execute(0, self.context.clone())?, schema.clone());
+        let counted = Counted { plan, counters: self.counters.clone() };
+        Ok(batches
+            .map(move |batch| {
+                let _until_the_end = &counted;
+                conform(batch?, &schema)
+            })
+            .boxed())
     }
 
     fn run_in_groups(&self, plan: Exec, subplan: &Operator, reusable: &Reusable, groups: Groups) -> Result<Batches> {
@@ -137,13 +165,12 @@ impl Assembler {
             return Err(internal_datafusion_err!("the other tables of a reusable subplan were not read beforehand"));
         }
         let run = Run {
-            plan,
+            counted: Counted { plan, counters: self.counters.clone() },
             schema: reusable.schema.decode()?,
             key: reusable.key,
             groups,
             context: self.context.clone(),
             partials: self.env.partials.clone(),
-            counters: self.counters.clone(),
             current: None,
         };
         Ok(stream::try_unfold(run, async |mut run| Ok(run.next().await?.map(|batch| (batch, run)))).boxed())
@@ -162,15 +189,19 @@ fn can_run_again(operator: &Exec) -> bool {
         || operator.is::<AggregateExec>()
 }
 
+/// Whether it is a join that may give one row many partners. Only our own table can rule that out.
+fn may_multiply_rows(operator: &Exec) -> bool {
+    operator.downcast_ref().map_or(operator.children().len() > 1, ProbeExec::has_long_chain)
+}
+
 /// The executions of a subplan for one group after another.
 struct Run {
-    plan: Exec,
+    counted: Counted,
     schema: SchemaRef,
     key: ReuseKey,
     groups: Arc<Mutex<Groups>>,
     context: Arc<TaskContext>,
     partials: Arc<dyn Partials>,
-    counters: TaskCounters,
     current: Option<(Batches, Recorder)>,
 }
 
@@ -179,7 +210,8 @@ impl Run {
         loop {
             let (batches, recorder) = match &mut self.current {
                 Some(current) => current,
-                idle => idle.insert((self.plan.execute(0, self.context.clone())?.boxed(), Recorder::new(&self.schema))),
+                idle => idle
+                    .insert((self.counted.plan.execute(0, self.context.clone())?.boxed(), Recorder::new(&self.schema))),
             };
             if let Some(batch) = batches.try_next().await? {
                 let batch = conform(batch, &self.schema)?;
@@ -199,7 +231,13 @@ impl Run {
     }
 }
 
-impl Drop for Run {
+/// A plan whose figures are added to its task's when it is dropped.
+struct Counted {
+    plan: Exec,
+    counters: TaskCounters,
+}
+
+impl Drop for Counted {
     fn drop(&mut self) {
         self.counters.add_finished(&self.plan);
     }

@@ -81,6 +81,7 @@ pub fn find(graph: &Graph, scope: &[u8]) -> Vec<Reusable> {
             comparisons,
             groups,
             passing_rows,
+            has_viewers_filter: false,
         })
     };
     (0..graph.nodes.len()).filter_map(reusable).collect()

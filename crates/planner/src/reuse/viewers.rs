@@ -9,6 +9,8 @@
 use std::time::Instant;
 
 use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use holdfast_partials::{Demand, Survey};
 use holdfast_plan::graph::{Graph, Kind};
 use holdfast_plan::reuse::work_of_extents;
@@ -74,12 +76,13 @@ async fn for_all_viewers(
     most_files: usize,
 ) -> Option<Chosen> {
     let late = analyzed.with_late_filter()?;
-    let (graph, schema) = graph_of(&late.analyzed, context, settings).await.ok()?;
+    let (mut graph, schema) = graph_of(&late.analyzed, context, settings).await.ok()?;
     // The new barrier comes last, and its plan has only that one partial aggregate.
     let barrier = graph.nodes.iter().rposition(|node| matches!(node.kind, Kind::Barrier))?;
     let mut beneath = std::iter::successors(Some(barrier), |index| graph.nodes[*index].inputs.last().copied());
     let top = beneath.find(|index| matches!(graph.nodes[*index].kind, Kind::Partial(..)))?;
-    let reusable = graph.reusable.iter().find(|reusable| reusable.top == top)?;
+    let has_join = beneath.any(|index| matches!(graph.nodes[index].kind, Kind::Join(_)));
+    let reusable = graph.reusable.iter_mut().find(|reusable| reusable.top == top)?;
     let Kind::Scan(scan) = &graph.nodes[reusable.scan].kind else { return None };
 
     // Where the filter prunes files, each viewer reads other ones, and there is little to share.
@@ -100,9 +103,15 @@ async fn for_all_viewers(
         demand.note_hit(reusable.key);
     } else {
         let is_urgent = late.adds_no_key && analyzed.access.has_barrier;
-        if !demand.should_make(reusable.key, &late.filter, is_urgent, Instant::now()) {
+        if !demand.should_make(reusable.key, &late.filter.to_string(), is_urgent, Instant::now()) {
             return None;
         }
+    }
+    // No statistic bounds the rows that a joined table has for one key. So the scan keeps its filter, unless a task lifts it.
+    if has_join && let Kind::Scan(scan) = &mut graph.nodes[reusable.scan].kind {
+        let read = DFSchema::try_from(scan.spec.read_schema()).ok()?;
+        let filter = holdfast_functions::session().create_physical_expr(unnormalize_col(late.filter), &read).ok()?;
+        (scan.spec, reusable.has_viewers_filter) = (scan.spec.clone().and_filter(filter).ok()?, true);
     }
     let covered = Covered::from([(reusable.scan, found)]);
     Some((graph, schema, covered))

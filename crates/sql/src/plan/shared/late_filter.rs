@@ -44,8 +44,8 @@ pub struct LateFilter {
     pub plans: Plans,
     /// The stored columns that the filter reads.
     pub columns: Vec<String>,
-    /// Tells the filter from other viewers'.
-    pub filter: String,
+    /// The filter, over those columns.
+    pub filter: Expr,
     /// Whether the query groups by all of those anyway.
     pub adds_no_key: bool,
 }
@@ -107,7 +107,7 @@ struct Rewritten {
     replaced: Option<u32>,
     barrier: SharedPlan,
     columns: Vec<String>,
-    filter: String,
+    filter: Expr,
     adds_no_key: bool,
 }
 
@@ -154,7 +154,7 @@ fn rewrite(aggregate: &Aggregate, barriers: Barriers, ids: &mut ColumnIds) -> Op
         replaced: barrier,
         barrier: SharedPlan { is_sealed: true, ..SharedPlan::new(id, picked, scan) },
         columns: columns.into_iter().map(|(stored, _)| stored.name).collect(),
-        filter: filter.to_string(),
+        filter,
         adds_no_key,
     };
     Some((partials.finish(merged, &aggregate.schema)?.ok()?, rewritten))
@@ -217,7 +217,8 @@ fn unfiltered(
     }
 }
 
-/// Whether rows of its right side seem to have many partners. Those of other viewers might then have thousands.
+/// Whether rows of its right side seem to have many partners. A task that finds a key with many keeps to its viewer's rows,
+/// and then nothing is shared.
 fn multiplies_rows(join: &Join) -> bool {
     let left = Estimate::of(&join.left);
     let keys = join.on.iter().map(|(key, _)| left.values(key, join.left.schema()).distinct);
