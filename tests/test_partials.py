@@ -205,16 +205,11 @@ def test_entries_outlive_every_worker_and_coordinator(new_cluster, tables):
     for has_notice in (False, True):
         wait_until(lambda: min(sizes()) >= kept_bytes, "the second copies")
         leaving = cluster.workers if has_notice else cluster.workers[:1]
-        if not has_notice:
-            # Before its replacement joins. It might otherwise die owing that one a copy.
-            (victim,) = leaving
-            victim.kill()
-            wait_until(lambda id=victim.id: cluster.client().nodes()[id]["state"] != "active", "the loss to be noticed")
         for _ in leaving:
             cluster.add_worker()
         cluster.wait_ready()
-        for worker in leaving if has_notice else []:
-            worker.notice(60)
+        for worker in leaving:
+            worker.notice(60) if has_notice else worker.kill()
         wait_until(lambda: len(cluster.workers) == 2, "the workers to leave")
     (first,) = cluster.coordinators
     cluster.add_coordinator()

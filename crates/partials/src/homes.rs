@@ -58,16 +58,13 @@ impl Homes {
 
     /// The workers to which `me` must copy a shard's entries, now that the list has changed from `before` to this one.
     ///
-    /// An earlier home that stays does the copying. One that leaves needs its link to save outputs, so it copies only if
-    /// no other stays.
+    /// Every earlier home that stays sends a copy, since any one of them may vanish before it has. One that leaves needs its
+    /// link to save outputs, so it copies only if no other stays.
     pub fn owed(&self, before: &Self, shard: Shard, me: NodeId) -> Vec<&Home> {
         let (earlier, mut now) = (before.of(shard), self.of(shard));
         now.retain(|home| home.id != me && !earlier.contains(home));
-        let is_my_turn = || match earlier.iter().find(|home| self.has(home.id)) {
-            Some(staying) => staying.id == me,
-            None => true,
-        };
-        if now.is_empty() || is_my_turn() { now } else { Vec::new() }
+        let staying = Vec::from_iter(earlier.iter().map(|home| home.id).filter(|&id| self.has(id)));
+        if staying.is_empty() || staying.contains(&me) { now } else { Vec::new() }
     }
 }
 
@@ -88,6 +85,19 @@ mod tests {
         let change = fleet_without(7).change_from(&before);
         assert_eq!((change.joined.len(), &change.left), (1, &vec![home(7).id]));
         assert_eq!(before.after(change), fleet_without(7));
+    }
+
+    #[test]
+    fn a_new_home_gets_its_copy_though_an_earlier_one_vanishes_just_after_it_joined() {
+        let fleet = |numbers: &[u64]| {
+            Homes::among(numbers.iter().map(|&number| Home { id: NodeId::new(Role::Worker, number), url: "".into() }))
+        };
+        for key in (0..=255).map(|byte| Shard { key: ReuseKey([byte; 32]), number: 0 }) {
+            let (first, joined, last) = (fleet(&[0, 1]), fleet(&[0, 1, 2]), fleet(&[1, 2]));
+            let (survivor, newcomer) = (last.0[0].id, &last.0[1]);
+            let copies = [joined.owed(&first, key, survivor), last.owed(&joined, key, survivor)].concat();
+            assert!(copies.contains(&newcomer));
+        }
     }
 
     #[test]
