@@ -148,6 +148,12 @@ def test_names_that_are_a_little_like_values_are_a_header(folders, contents):
     assert folders.rows(f"SELECT count(*) FROM {folders.table({'a.csv': contents})}") == [(contents.count("\n") - 1,)]
 
 
+@pytest.mark.parametrize("values", [["Bonn", "Kiel", "(2 rowers)"], ["+1.5", "1.5", "2.5"]], ids=["last", "first"])
+def test_a_value_that_is_a_little_like_a_note_is_a_row(folders, values):
+    table = folders.table({"a.csv": "\n".join(["code", *values, ""])})
+    assert sorted(folders.rows(f"TABLE {table}")) == sorted((value,) for value in values)
+
+
 def test_a_part_without_a_header_is_told_by_the_other_files(folders):
     table = folders.table({"a.csv": "name,city\nann,paris\n", "b.csv": "bob,rome\ncy,oslo\n"})
     assert "/b.csv: line 1: it names no column that another file has" in folders.failure(f"TABLE {table}")

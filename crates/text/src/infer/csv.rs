@@ -199,8 +199,9 @@ fn fits<'a>(row: &'a Kept, columns: &'a [Observed]) -> impl Iterator<Item = Opti
 
 /// A row of units, or of the real names below a row of headings, has words wherever the other rows have numbers or dates.
 fn refuse_second_header(first: &Kept, others: &[Observed], rows: usize) -> Result<(), Fault> {
-    let (cells, has_digits) =
-        (fits(first, others), first.cells.iter().any(|it| it.starts_with(|it: char| it.is_ascii_digit())));
+    let begins_like_a_number =
+        |cell: &String| cell.trim_start_matches(['+', '-', '.']).starts_with(|it: char| it.is_ascii_digit());
+    let (cells, has_digits) = (fits(first, others), first.cells.iter().any(begins_like_a_number));
     let (typed, misfits) = (cells.clone().count(), cells.clone().filter(|fits| *fits == Some(false)).count());
     // One word among numbers, in a row that is otherwise filled, is more likely a code. Above a lone column, nothing else
     // would tell of a title.

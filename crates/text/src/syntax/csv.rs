@@ -142,7 +142,9 @@ fn refuse_totals(row: &Row<'_>) -> Result<(), String> {
 fn refuse_count_of_rows(row: &Row<'_>) -> Result<(), String> {
     let line = row.line.trim();
     let count = line.strip_prefix('(').and_then(|it| it.strip_suffix(')')).or(line.strip_suffix(" selected."));
-    match count.and_then(|it| it.split_once(" row")).is_some_and(|(number, _)| number.parse::<u64>().is_ok()) {
+    let mut words = count.unwrap_or_default().split(' ');
+    let is_number = words.next().is_some_and(|word| word.parse::<u64>().is_ok());
+    match is_number && matches!(words.next(), Some("row" | "rows" | "row(s)")) {
         true => Err("it looks like a count of the rows above it; remove it".into()),
         false => Ok(()),
     }
