@@ -112,7 +112,7 @@ impl FailureDetector {
         }
         self.peers.handle_heartbeats(self.clock.steady().now.into(), heartbeats);
         stale.extend(self.peers.all().filter(|(_, still)| *still > REMEMBERED_FOR).map(|(heartbeat, _)| heartbeat.id));
-        join_all(stale.into_iter().map(|node| ledger.remove_heartbeat(node))).await;
+        join_all(stale.into_iter().map(|node| ledger.forget_silent_node(node))).await;
 
         let alive: HashSet<NodeId> = self.peers.alive().map(|heartbeat| heartbeat.id).collect();
         // A heartbeat that is late, or that is seen for the first time, may be all that is left of its node.

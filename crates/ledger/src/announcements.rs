@@ -37,13 +37,13 @@ impl Ledger {
         Ok(pairs.iter().filter_map(|pair| format::decode(&pair.value).ok()).collect())
     }
 
-    /// Removes those that were made by `cutoff_us`, and whose coordinators never learned what became of them.
+    /// Removes those that were made by `cutoff_us`, and whose coordinators never learned what became of them. Their vetoes go too.
     pub async fn forget_announcements(&self, cutoff_us: i64) -> Result<(), LedgerError> {
         let [pairs] = self.kv.read_each([Read::Keys(keys::ANNOUNCED.into())]).await?;
         let old = pairs.into_iter().filter(|pair| made_at_us(&pair.key).is_some_and(|time| time <= cutoff_us));
         for some in Vec::from_iter(old.map(|pair| Write::Delete(pair.key))).chunks(MAX_WRITES) {
             self.kv.write(some.to_vec()).await?;
         }
-        Ok(())
+        self.forget_vetoes(cutoff_us).await
     }
 }

@@ -22,7 +22,7 @@
 //! | `cluster/purged` | The latest manifest whose queries may have lost their keys here. | for ever, except while a manifest waits in the store (`archive/deferred.rs`) |
 //! | `cluster/expired` | The time by which a query must have ended to have expired. | for ever |
 //! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
-//! | `veto/<node>.<period>[.rows]` | Nothing. That coordinator may accept no query, or no write of rows, which it began to plan in this period. | as long as its heartbeat |
+//! | `veto/<node>.<period>[.rows]` | Nothing. That coordinator may accept no query, or no write of rows, which it began to plan in this period. | as long as its heartbeat, or its announcements |
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
 //! | `cluster/sequence`, `cluster/time` | What shows that the ledger has not gone back in time. | for ever |
 //! | `cluster/condemned`, `cluster/proven` | The finding that it has. | until `holdfast adopt` lifts it |

@@ -11,12 +11,15 @@ use std::time::Duration;
 
 use holdfast_protocol::{Entry, NodeId, Record};
 
-use crate::kv::{Read, Write};
-use crate::{Ledger, LedgerError, clock, keys};
+use crate::announcements::made_at_us;
+use crate::kv::{MAX_WRITES, Pair, Read, Write};
+use crate::{Ledger, LedgerError, clock, format, keys};
 
 const PERIOD: Duration = Duration::from_secs(4);
 /// A veto covers the submissions that began up to this long before it.
 const REACH: Duration = Duration::from_secs(60);
+/// The same for the writes of a node that has been silent for a minute.
+const LONG_REACH: Duration = Duration::from_secs(300);
 
 fn period_at(time: Duration) -> u64 {
     time.as_secs() / PERIOD.as_secs()
@@ -52,7 +55,7 @@ pub(crate) fn vetoes_of(record: &Record) -> Vec<String> {
 
 impl Ledger {
     /// Once this succeeds, the node accepts none of these queries that it has under way. The veto goes with its heartbeat, so
-    /// none is written for a node that has no heartbeat: that one has drained, or has been silent for a minute.
+    /// none is written for a node that has no heartbeat: that one has drained, or [is forgotten](Self::forget_silent_node).
     pub async fn veto_submissions(&self, node: NodeId, which: Vetoed) -> Result<(), LedgerError> {
         let now = time_of(self.clock.now_us());
         // The node's clock may be a little ahead of this one.
@@ -63,5 +66,30 @@ impl Ledger {
             return Ok(());
         }
         self.kv.write(periods.map(|period| Write::Hint(which.key(node, period), "".into())).collect()).await
+    }
+
+    /// Removes the heartbeat of a node that may yet wake. No compaction waits for it from then on, so if it has announced a
+    /// write, its writes of rows are vetoed first. That veto stays for as long as the announcement.
+    pub async fn forget_silent_node(&self, node: NodeId) -> Result<(), LedgerError> {
+        let [announced] = self.kv.read_each([Read::all(keys::ANNOUNCED)]).await?;
+        let is_its = |pair: &&Pair| format::decode::<Record>(&pair.value).is_ok_and(|record| record.writer == node);
+        let Some(first_us) = announced.iter().filter(is_its).filter_map(|pair| made_at_us(&pair.key)).min() else {
+            return self.remove_heartbeat(node).await;
+        };
+        let now = time_of(self.clock.now_us());
+        let periods = period_at(time_of(first_us).max(now.saturating_sub(LONG_REACH)))..=period_at(now);
+        let vetoes = periods.map(|period| Write::Hint(Vetoed::WritesOfRows.key(node, period), "".into()));
+        self.kv.write(vetoes.chain([Write::Delete(keys::heartbeat(node))]).collect()).await
+    }
+
+    /// Removes the vetoes of the submissions that began before `cutoff_us`.
+    pub(crate) async fn forget_vetoes(&self, cutoff_us: i64) -> Result<(), LedgerError> {
+        let [pairs] = self.kv.read_each([Read::Keys(keys::VETO.into())]).await?;
+        let period_of = |pair: &Pair| pair.key.split('.').nth(1)?.parse::<u64>().ok();
+        let old = pairs.into_iter().filter(|pair| period_of(pair).is_some_and(|it| it < period_at(time_of(cutoff_us))));
+        for some in Vec::from_iter(old.map(|pair| Write::Delete(pair.key))).chunks(MAX_WRITES) {
+            self.kv.write(some.to_vec()).await?;
+        }
+        Ok(())
     }
 }

@@ -225,6 +225,32 @@ async fn the_last_heartbeat_of_each_node_is_kept() {
     .await;
 }
 
+#[tokio::test]
+async fn a_node_that_wakes_after_it_was_forgotten_cannot_accept_the_write_that_it_had_planned() {
+    on_each_back_end(async |url| {
+        let (ledger, query) = open(url).await;
+        ledger.write_heartbeat(&heartbeat(1, 10)).await.unwrap();
+        ledger.census(false).await.unwrap();
+        let mut update = acceptance(100);
+        ledger.announce(&query, &update).await.unwrap();
+        let Entry::Accepted(accepted) = &mut update.entries[0] else { unreachable!() };
+        let accepted = Arc::make_mut(accepted);
+        accepted.context = QueryContext { ledger_time_us: ledger.clock().now_us(), ..QueryContext::default() }.into();
+        accepted.change =
+            Some(Change { kind: "UPDATE".into(), token: "t".into(), has_rows: true, intent: Bytes::new() });
+
+        ledger.forget_silent_node(node(1)).await.unwrap();
+
+        assert_eq!(ledger.census(false).await.unwrap().heartbeats, []);
+        ledger.write_heartbeat(&heartbeat(1, 11)).await.unwrap();
+        assert!(ledger.append(&query, 0, &update).await.is_err());
+        // The veto takes no room for ever.
+        ledger.forget_announcements(i64::MAX).await.unwrap();
+        assert_eq!(ledger.append(&query, 0, &update).await.unwrap(), Appended::Written);
+    })
+    .await;
+}
+
 fn heartbeat(number: u64, count: u64) -> Heartbeat {
     let (url, engine_version, stable, draining, workers, ledger_time_us) = Default::default();
     Heartbeat {
