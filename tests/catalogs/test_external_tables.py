@@ -212,6 +212,16 @@ def test_no_nodes_config_is_read(place, new_cluster):
     assert [outcome(client, create(it.name, it, "s varchar")) for it in folders] == ["PERMISSION_DENIED"] * 3
 
 
+def test_a_config_is_refused_as_soon_as_its_node_has_joined(place, new_cluster):
+    cluster, _ = with_configs(place, new_cluster, "coordinator", "worker")
+    client, folders = cluster.client(), [place.folder({"holdfast.toml": "# private\n"}) for _ in range(3)]
+    for folder in folders:
+        client.query(create(folder.name, folder, "s varchar"))
+        worker = cluster.add_worker(config=folder / "holdfast.toml")
+        wait_until(lambda id=worker.id: id in client.nodes(), "the worker to join")
+        assert outcome(client, f"TABLE g.db.{folder.name}") == "PERMISSION_DENIED"
+
+
 def test_a_config_is_not_read_from_a_table_that_is_older_nor_once_its_node_has_gone(place, new_cluster):
     cluster, _ = with_configs(place, new_cluster, "coordinator", "worker")
     folder = place.folder({"holdfast.toml": "# private\n"})

@@ -87,6 +87,11 @@ impl Catalog {
     }
 
     /// In order.
+    /// Whether SQL can declare a table in it over any folder.
+    pub fn has_external_tables(&self) -> bool {
+        self.metastore.external_tables().is_some()
+    }
+
     pub async fn schemas(&self) -> Result<Vec<String>> {
         Ok(self.metastore.schemas().await?.into_iter().sorted().collect())
     }

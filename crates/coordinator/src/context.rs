@@ -48,6 +48,7 @@ pub struct NodeContext {
     pub live_memory: LiveMemory,
     pub quota: Arc<LedgerQuota>,
     pub locks: QueryLocks,
+    pub asked_for_files: crate::node_files::Asked,
 }
 
 impl NodeContext {

@@ -196,6 +196,7 @@ fn connect(
         live_memory: LiveMemory::new(settings.live_query_memory() as usize),
         quota: Arc::new(LedgerQuota::new(ledger.clone(), settings.user_ledger_bytes)),
         locks: Default::default(),
+        asked_for_files: Default::default(),
         settings,
         ledger,
         store,

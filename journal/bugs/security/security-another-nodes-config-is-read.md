@@ -10,6 +10,7 @@ Kind: hole. State: fixed.
 **Fix.** Each node notes every file that any of its options or credential variables names, and its log. A coordinator that opens a disk to SQL asks every node for those, once as it joins and
 again at each `CREATE TABLE` with a location. It keeps the ones below its locations in the ledger, for the time when their node is down (`coordinator/node_files.rs`). Other clusters ask nothing.
 
-A file is an ordinary one until a node has started with it, and for about a second more.
+At first a coordinator asked once a second, and for that second a table that was older than the node could still read its file. Now a query of a Hive Metastore or Glue first asks any node that is new.
+A file is an ordinary one until a node that was started with it has joined. One that gives no answer within 2 s is asked again each second, and queries do not wait for that.
 
-**Test.** `tests/catalogs/test_external_tables.py::test_no_nodes_config_is_read` and `test_a_config_is_not_read_from_a_table_that_is_older_nor_once_its_node_has_gone`
+**Test.** `tests/catalogs/test_external_tables.py::test_no_nodes_config_is_read`, `test_a_config_is_refused_as_soon_as_its_node_has_joined` and `test_a_config_is_not_read_from_a_table_that_is_older_nor_once_its_node_has_gone`

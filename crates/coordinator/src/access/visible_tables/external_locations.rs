@@ -17,7 +17,7 @@ impl VisibleTables<'_> {
         if self.on_table(Right::ExternalLocation, table).is_none() {
             return Err(self.denied(format_args!("name an external_location for {table}")));
         }
-        crate::node_files::learn(self.node, &mut Default::default()).await?;
+        crate::node_files::learn(self.node).await?;
         let is_restricted =
             |alias: &Alias| self.rights.may_lose(Right::Read, table, &Alias { is_target: true, ..alias.clone() });
         self.node.catalogs.check_place(table, &place, &is_restricted).await
@@ -31,7 +31,7 @@ impl VisibleTables<'_> {
     /// A file in a table's folder may add rows to it, so the user must be able to read and write all of each table there.
     pub(super) async fn plan_unload(&self, name: &TableName, unload: Unload) -> Result<Plan, QueryError> {
         self.check_may_unload()?;
-        crate::node_files::learn(self.node, &mut Default::default()).await?;
+        crate::node_files::learn(self.node).await?;
         let is_restricted =
             |alias: &Alias| self.rights.may_lose(Right::Write, name, &Alias { is_target: true, ..alias.clone() });
         self.node.catalogs.plan_unload(unload, &is_restricted).await

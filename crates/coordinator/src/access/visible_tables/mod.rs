@@ -276,6 +276,9 @@ impl Tables for VisibleTables<'_> {
         let (true, Some(catalog)) = (self.is_spelled_as_listed(name).await?, catalogs.get(&name.catalog)) else {
             return Ok(None);
         };
+        if catalog.has_external_tables() {
+            crate::node_files::learn_of_newcomers(self.node).await?;
+        }
         let (readers, mut found) = (self.rules.of(self.reader), Found::default());
         let pinned = catalog.pin_and_locate(&name.schema, &name.table, selection, &mut found).await;
         if found.location.is_some() && !matches!(pinned, Ok(None)) {
