@@ -136,6 +136,7 @@ impl World {
             ("peer_requests", measures.peer_requests as f64),
             ("request_cpu_s", measures.request_cpu_us as f64 / 1e6),
             ("merged_outputs", measures.merged_outputs as f64),
+            ("probes_of_cores", measures.probes_of_cores as f64),
             ("orders_gb", measures.order_bytes as f64 / 1e9),
             ("puts", usage.puts as f64),
             ("put_gb", usage.put_bytes as f64 / 1e9),

@@ -76,6 +76,8 @@ pub struct Measures {
     pub merged_outputs: u64,
     /// From coordinators to workers.
     pub order_bytes: u64,
+    /// How often a worker has spun its cores to measure them.
+    pub probes_of_cores: u64,
     pub samples: Vec<Sample>,
 }
 

@@ -153,6 +153,7 @@ impl World {
     }
 
     pub(super) fn examine(&mut self, worker: usize, coordinator: usize, examination: &Examination) {
+        self.measures.probes_of_cores += u64::from(examination.speed);
         let (chance, erratic_until) = self.store.erratic;
         let is_unlucky = self.now < erratic_until && self.random.chance(chance);
         let answers = |peer: usize| {

@@ -151,6 +151,11 @@ impl Fleet {
         self.health(id).gauges.lacks_cpu(&self.medians)
     }
 
+    /// Returns the CPU time that most workers' attempts get on their cores, in percent.
+    pub fn usual_cpu_percent(&self) -> u8 {
+        self.medians.cpu_percent()
+    }
+
     /// Returns the median rate of a link between workers.
     pub fn usual_bytes_per_s(&self) -> f64 {
         self.medians.sending

@@ -30,6 +30,8 @@ use crate::{Counters, Event, Time};
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 /// A shared fault is shown for this long after it was last found.
 const SHOWN_FOR: Duration = Duration::from_secs(10);
+/// A panel that gets little CPU time is believed for this long, if the workers' tasks say the same. Its probes take CPU time too.
+const CROWD_MEMORY: Duration = Duration::from_secs(30);
 /// The store is erratic if it has failed so many workers and then answered them,
 const ERRATIC_WITNESSES: usize = 2;
 /// within this time.
@@ -55,6 +57,8 @@ pub struct Monitor {
     /// Panels take the workers in turn.
     last_on_panel: Option<NodeId>,
     usual: Usual,
+    /// Until when the last panel shows that all workers are short of CPU time.
+    crowded_until: Time,
     /// How long launches and reports are on their way. It moves by a fixed part towards each, and so follows their median.
     usual_delay: Duration,
     shared: BTreeMap<Symptom, (Sickness, Time)>,
@@ -135,7 +139,7 @@ impl Monitor {
         if self.round.is_none() && now >= self.next_round {
             self.shared.retain(|_, (_, found)| now - *found < SHOWN_FOR);
             (self.next_round, self.rounds) = (now + BETWEEN_ROUNDS, self.rounds + 1);
-            self.round = Round::begin(now, self.rounds, fleet, &mut self.last_on_panel);
+            self.round = Round::begin(now, self.rounds, fleet, &mut self.last_on_panel, now < self.crowded_until);
         }
         // A sick worker is better than none, and with nobody to compare it to, its fault is everybody's.
         if fleet.placement.workers() == 0 {
@@ -152,6 +156,7 @@ impl Monitor {
         if round.compares_speed {
             let probes = Vec::from_iter(panel.iter().filter_map(|worker| round.probes.get(worker).copied()));
             self.usual.update(panelists(), &probes);
+            self.crowded_until = if self.usual.is_crowded() { now + CROWD_MEMORY } else { now };
         }
         let judge = |(&worker, findings)| {
             let (found, probe) = (fleet.health(worker).slow.unwrap_or_default(), round.probes.get(&worker).copied());
@@ -162,7 +167,7 @@ impl Monitor {
         let set_aside = &findings.keys().copied().filter(|&worker| fleet.sickness(worker).is_some()).collect();
         let symptoms = slow.iter().map(|(&worker, (sickness, _))| (worker, sickness.clone())).collect();
         let mut verdict = Evidence { findings, panel, set_aside, slow: symptoms }.verdict();
-        verdict.shared.extend(self.usual.shared_fault().filter(|_| round.compares_speed));
+        verdict.shared.extend(self.usual.shared_fault().filter(|_| round.compares_speed || round.is_crowded));
         self.judge_store(now, fleet, round, &mut verdict);
         self.shared.retain(|symptom, _| !matches!(symptom, Symptom::Disk | Symptom::Store));
         for sickness in verdict.shared.drain(..) {
@@ -260,6 +265,7 @@ impl Monitor {
 fn record_speed(now: Time, fleet: &mut Fleet, round: &Round, worker: NodeId, found: Option<Speed>, is_proven: bool) {
     let Findings { speed_percent, link, .. } = round.findings[&worker];
     let measured = fleet.speed(worker);
+    let has_comparison = round.compares_speed || (round.is_crowded && !fleet.lacks_cpu(worker));
     fleet.update_health(worker, |health| match (found, health.slow) {
         (Some(_), Some(_)) => health.slow = found,
         (Some(_), None) if round.compares_speed && is_proven => health.slow = found,
@@ -273,7 +279,7 @@ fn record_speed(now: Time, fleet: &mut Fleet, round: &Round, worker: NodeId, fou
             health.trust_speed(now, Speed::default());
         }
         (None, Some(_)) => health.speed_check = SpeedCheck::Compared,
-        (None, None) if !round.compares_speed && speed_percent.is_some_and(needs_comparison) => {
+        (None, None) if !has_comparison && speed_percent.is_some_and(needs_comparison) => {
             health.speed_check = SpeedCheck::Compared;
         }
         (None, None) if round.doubted.contains(&worker) => health.trust_speed(now, measured),

@@ -229,9 +229,10 @@ impl Health {
     ///
     /// Most doubts are about a link, and a probe of the cores costs more CPU time than most queries do. A worker that has
     /// been found slow is always probed: it gets little work, which may well run at full speed.
-    pub(super) fn cores_shown_well(&self, lacks_cpu: bool) -> Option<u8> {
+    /// On a fleet that `seems_crowded`, it is enough to get about as much as the others.
+    pub(super) fn cores_shown_well(&self, lacks_cpu: bool, seems_crowded: bool) -> Option<u8> {
         let has_clean_record = self.slow.is_none() && self.strikes == 0 && !lacks_cpu;
-        self.gauges.cpu_percent().filter(|percent| has_clean_record && !needs_comparison(*percent))
+        self.gauges.cpu_percent().filter(|percent| has_clean_record && (seems_crowded || !needs_comparison(*percent)))
     }
 
     pub(super) fn note_findings(&mut self, has_symptom: bool, cut_from: impl Iterator<Item = NodeId>) {
@@ -319,11 +320,13 @@ mod tests {
             });
             health
         };
-        assert_eq!(after(1000, 1000).cores_shown_well(false), Some(100));
-        assert_eq!(after(1000, 1000).cores_shown_well(true), None);
-        assert_eq!(after(1000, 300).cores_shown_well(false), None);
-        assert_eq!(after(50, 50).cores_shown_well(false), None);
-        assert_eq!(Health { strikes: 1, ..after(1000, 1000) }.cores_shown_well(false), None);
-        assert_eq!(Health { slow: Some(Speed::default()), ..after(1000, 1000) }.cores_shown_well(false), None);
+        assert_eq!(after(1000, 1000).cores_shown_well(false, false), Some(100));
+        assert_eq!(after(1000, 1000).cores_shown_well(true, false), None);
+        assert_eq!(after(1000, 300).cores_shown_well(false, false), None);
+        assert_eq!(after(1000, 300).cores_shown_well(false, true), Some(30));
+        assert_eq!(after(1000, 100).cores_shown_well(true, true), None);
+        assert_eq!(after(50, 50).cores_shown_well(false, false), None);
+        assert_eq!(Health { strikes: 1, ..after(1000, 1000) }.cores_shown_well(false, false), None);
+        assert_eq!(Health { slow: Some(Speed::default()), ..after(1000, 1000) }.cores_shown_well(false, false), None);
     }
 }

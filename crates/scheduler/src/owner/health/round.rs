@@ -6,6 +6,7 @@ use std::time::Duration;
 use holdfast_protocol::{Examination, Findings, LinkRates, NodeId, ToWorker};
 
 use super::record::{Sample, SpeedCheck};
+use super::slowness::needs_comparison;
 use crate::Time;
 use crate::owner::fleet::Fleet;
 
@@ -36,12 +37,21 @@ pub struct Round {
     shown_by_work: BTreeMap<NodeId, u8>,
     tries_peers: bool,
     pub compares_speed: bool,
+    /// All workers are known to be short of CPU time, so no panel need show that again.
+    pub is_crowded: bool,
     pub samples: Vec<Sample>,
 }
 
 impl Round {
     /// Sends out the examinations, if any worker needs one. The panel follows `last_on_panel`.
-    pub fn begin(now: Time, number: u64, fleet: &mut Fleet, last_on_panel: &mut Option<NodeId>) -> Option<Self> {
+    /// `was_crowded` says that a recent panel got little CPU time.
+    pub fn begin(
+        now: Time,
+        number: u64,
+        fleet: &mut Fleet,
+        last_on_panel: &mut Option<NodeId>,
+        was_crowded: bool,
+    ) -> Option<Self> {
         let due = fleet.healths().filter_map(|(worker, health)| Some((health.urgency(now)?, worker)));
         let due: BTreeSet<_> = due.filter(|&(_, worker)| fleet.can_examine(worker)).collect();
         due.first()?;
@@ -60,13 +70,13 @@ impl Round {
         let peers: Vec<_> = awaited.iter().filter(|_| tries_peers).filter_map(with_url).collect();
         let partners: Vec<_> = panel.iter().filter_map(with_url).collect();
         let samples = choose_samples(fleet, &awaited);
-        let mut shown_by_work = BTreeMap::new();
+        let (mut shown_by_work, seems_crowded) = (BTreeMap::new(), needs_comparison(fleet.usual_cpu_percent()));
         for (turn, &worker) in awaited.iter().enumerate() {
             let lacks_cpu = fleet.lacks_cpu(worker);
             let health = fleet.health_mut(worker).expect("it can be examined");
             let check = health.begin_examination(now);
             let check = if compares_speed { SpeedCheck::Compared } else { check };
-            let shown = health.cores_shown_well(lacks_cpu).filter(|_| check == SpeedCheck::Alone);
+            let shown = health.cores_shown_well(lacks_cpu, seems_crowded).filter(|_| check == SpeedCheck::Alone);
             shown_by_work.extend(shown.map(|percent| (worker, percent)));
             let failed_sample = health.samples.front_mut().and_then(|own| {
                 let at = samples.iter().position(|it| it.splits == own.splits)?;
@@ -102,6 +112,7 @@ impl Round {
             shown_by_work,
             tries_peers,
             compares_speed,
+            is_crowded: was_crowded && seems_crowded,
             samples,
         })
     }

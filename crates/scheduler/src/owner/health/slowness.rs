@@ -56,6 +56,11 @@ impl Usual {
         self.slots = median(panel.map(|(_, slots)| slots.into())).unwrap_or(self.slots);
     }
 
+    /// Whether the panel itself got so little CPU time that each of its workers [`needs_comparison`].
+    pub fn is_crowded(&self) -> bool {
+        needs_comparison(self.cpu_percent as u8)
+    }
+
     /// Returns the fault that all share, if the panel gets little CPU time.
     pub fn shared_fault(&self) -> Option<Sickness> {
         let message = format!("the workers get {}% of their cores' time", self.cpu_percent);

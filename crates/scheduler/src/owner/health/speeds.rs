@@ -184,6 +184,11 @@ impl Default for Medians {
 }
 
 impl Medians {
+    /// Returns the CPU time that most workers' attempts get on their cores, in percent.
+    pub fn cpu_percent(&self) -> u8 {
+        (100.0 * self.cpu_share).round() as u8
+    }
+
     /// A median that nobody has lately measured stays as it was.
     pub fn update<'a>(&mut self, workers: impl Iterator<Item = &'a Gauges> + Clone) {
         let median = |gauge: fn(&Gauges) -> Gauge| {
