@@ -8,7 +8,9 @@ Kind: outcome. State: open.
 **Cause.** Neither service can drop on a condition. Glue's `DeleteTable` takes no version and returns nothing, and Glue cannot rename a table out of the way.
 
 **Fix.** In part. The table was looked at before the commit's note was written to the ledger, which can take many seconds. It is now looked at again just before the request, and once more if that look was slow.
-What is left is the request's own way.
+
+**What is left** takes another engine that drops the table and creates one of its name within one request's time. In Glue no engine can do better: the request for the old table and one for the new are the same bytes,
+and the answer is the same too. A Hive Metastore that has conditions on `alter_table` could be asked to rename the table to a private name first, so there it could be mended. That is not built, and was not tried.
 
 **Precaution.** Let only one engine at a time rename, drop, tag or expire a given table.
 
