@@ -11,15 +11,14 @@ use std::time::Duration;
 
 use holdfast_protocol::{Entry, NodeId, Record};
 
-use crate::announcements::made_at_us;
 use crate::kv::{MAX_WRITES, Pair, Read, Write};
 use crate::{Ledger, LedgerError, clock, format, keys};
 
 const PERIOD: Duration = Duration::from_secs(4);
 /// A veto covers the submissions that began up to this long before it.
 const REACH: Duration = Duration::from_secs(60);
-/// The same for the writes of a node that has been silent for a minute.
-const LONG_REACH: Duration = Duration::from_secs(300);
+/// The same for writes of rows, which may have waited for a slow catalog, and whose node may have been silent for a minute.
+const REACH_FOR_WRITES: Duration = Duration::from_secs(300);
 
 fn period_at(time: Duration) -> u64 {
     time.as_secs() / PERIOD.as_secs()
@@ -37,6 +36,13 @@ pub enum Vetoed {
 }
 
 impl Vetoed {
+    fn first_period(self, now: Duration) -> u64 {
+        period_at(now.saturating_sub(match self {
+            Self::All => REACH,
+            Self::WritesOfRows => REACH_FOR_WRITES,
+        }))
+    }
+
     fn key(self, node: NodeId, period: u64) -> String {
         match self {
             Self::All => keys::veto(node, period),
@@ -59,7 +65,7 @@ impl Ledger {
     pub async fn veto_submissions(&self, node: NodeId, which: Vetoed) -> Result<(), LedgerError> {
         let now = time_of(self.clock.now_us());
         // The node's clock may be a little ahead of this one.
-        let periods = period_at(now.saturating_sub(REACH))..=period_at(now + clock::LEASE);
+        let periods = which.first_period(now)..=period_at(now + clock::LEASE);
         let reads = [keys::heartbeat(node), which.key(node, *periods.end())].map(Read::Has);
         let [heartbeat, vetoed] = self.kv.read_each(reads).await?;
         if heartbeat.is_empty() || !vetoed.is_empty() {
@@ -72,12 +78,12 @@ impl Ledger {
     /// write, its writes of rows are vetoed first. That veto stays for as long as the announcement.
     pub async fn forget_silent_node(&self, node: NodeId) -> Result<(), LedgerError> {
         let [announced] = self.kv.read_each([Read::all(keys::ANNOUNCED)]).await?;
-        let is_its = |pair: &&Pair| format::decode::<Record>(&pair.value).is_ok_and(|record| record.writer == node);
-        let Some(first_us) = announced.iter().filter(is_its).filter_map(|pair| made_at_us(&pair.key)).min() else {
+        let is_its = |pair: &Pair| format::decode::<Record>(&pair.value).is_ok_and(|record| record.writer == node);
+        if !announced.iter().any(is_its) {
             return self.remove_heartbeat(node).await;
-        };
+        }
         let now = time_of(self.clock.now_us());
-        let periods = period_at(time_of(first_us).max(now.saturating_sub(LONG_REACH)))..=period_at(now);
+        let periods = Vetoed::WritesOfRows.first_period(now)..=period_at(now);
         let vetoes = periods.map(|period| Write::Hint(Vetoed::WritesOfRows.key(node, period), "".into()));
         self.kv.write(vetoes.chain([Write::Delete(keys::heartbeat(node))]).collect()).await
     }

@@ -11,7 +11,7 @@ Kind: promise. State: fixed.
 is planned on the new files. Reads are not vetoed. A veto goes with its coordinator's heartbeat, so a statement that has been held up for a second also looks again before it is written.
 
 That left a coordinator that is silent for over a minute, since its peers then remove its heartbeat and no compaction knows of it. A peer that removes the heartbeat now first vetoes that node's writes of rows,
-if it has announced any. The veto is swept away with the announcements. It covers the writes whose planning began in the last five minutes.
+if it has announced any. The veto is swept away with the announcements. Both vetoes cover the writes whose planning began in the last five minutes.
 
 **Cost.** A coordinator that has been silent for three seconds can answer writes with 503 for up to six more.
 
