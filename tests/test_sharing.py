@@ -1,6 +1,7 @@
 """Who goes first. These tests judge by order and by CPU time, which a loaded machine does not change."""
 
 import random
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -9,6 +10,7 @@ import pytest
 
 from harness import Client, Cluster, tpc, wait_until
 from harness.cluster import DISTRIBUTE
+from harness.cluster.illness import ahead_of_other_programs
 from harness.cluster.security import Security
 from harness.system.process import starved_seconds
 
@@ -116,24 +118,37 @@ def test_a_backlog_on_one_coordinator_is_refused_on_another_until_it_is_done_and
 ):
     security = Security(tmp_path / "security")
     cluster = new_cluster(tables, coordinator={"longest_wait_seconds": "5,5,5"}, worker={"cores": 1})
-    cluster.start(2, 1, **security.protect(cluster))
+    with ahead_of_other_programs():
+        [worker] = cluster.start(2, 1, **security.protect(cluster)).workers
     first, second = (Client([url], **security.client_options("ann")) for url in cluster.urls())
     work = "SELECT sum(levenshtein_distance(o_comment, o_clerk)) FROM orders WHERE o_orderkey % 4 = 0"
 
     def offer(client: Client):
         return client.request("PUT", f"/v1/queries/{uuid.uuid4().hex}", {"sql": work, "class": "dashboard"})
 
-    cpu_ms = min(first.status(first.query(work, query_class="dashboard").id)["stats"]["cpu_ms"] for _ in range(3))
-    with ThreadPoolExecutor(8) as pool:
-        burst = list(pool.map(offer, [first] * min(90_000 // cpu_ms, 2000)))
-    assert burst[len(burst) // 4].status == 201
+    def offer_until_refused(_) -> int:
+        while (answer := offer(first)).status == 201:
+            burst.append(answer.json()["id"])
+        assert answer.status == 429
+        return int(answer.headers["Retry-After"])
+
+    earlier, burst = [first.query(work, query_class="dashboard").id for _ in range(3)], []
+    with ahead_of_other_programs(), ThreadPoolExecutor(8) as pool:
+        began, computed_before = time.monotonic(), worker.cpu_seconds()
+        retry_after = min(pool.map(offer_until_refused, range(8)))
+        computed, seconds = worker.cpu_seconds() - computed_before, time.monotonic() - began
+        cpu_ms = max(status["stats"]["cpu_ms"] for status in pool.map(first.status, earlier + burst))
+    # A burst may wait for 30 s. From its fifth second, that falls by a second each second.
+    assert retry_after + 5 >= 30 - max(0, seconds + 1 - 5)
+    # That wait is real. Both what a query costs and what the worker gets of its core vary with the machine's load.
+    assert len(burst) * cpu_ms / 1000 > 22.5 * min(1, computed / seconds)
 
     refusal = wait_until(lambda: (answer := offer(second)).status == 429 and answer, "a refusal", 60)
     assert int(refusal.headers["Retry-After"]) > 5
     assert cluster.client(**security.client_options("bob")).query(COUNT, query_class="dashboard").rows == [(23,)]
 
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(first.cancel, [answer.json()["id"] for answer in burst if answer.status == 201]))
+        list(pool.map(first.cancel, burst))
     wait_until(lambda: offer(second).status == 201, "the fleet to take queries again")
 
 
