@@ -75,10 +75,15 @@ class Gateway:
         self._server.shutdown()
         self._server.server_close()
 
-    def on(self, pattern: str, action: Action, times: float = 1) -> None:
-        """For the next requests whose "METHOD PATH BODY" matches. The latest rule goes first."""
+    def on(
+        self, pattern: str, action: Action, times: float = 1, *, drop_copies_while: Callable[[], bool] | None = None
+    ) -> None:
+        """For the next requests whose "METHOD PATH BODY" matches. The latest rule goes first.
+
+        A node sends a stalled request to S3 again, with the same signature. No rule sees the copies that are dropped.
+        """
         with self._lock:
-            self._rules.insert(0, [re.compile(pattern), action, times])
+            self._rules.insert(0, [re.compile(pattern), action, times, drop_copies_while])
 
     def clear(self) -> None:
         with self._lock:
@@ -90,21 +95,18 @@ class Gateway:
         with self._lock:
             self._ignored.update(words)
 
-    def drop_copies(self, request: Request, while_: Callable[[], bool]) -> None:
-        """A node sends a stalled request to S3 again, with the same signature. No rule sees such copies."""
-        if request.signature:
-            self._dropped[request.signature] = while_
-
     def _action_for(self, request: Request) -> Action:
-        if self._dropped.get(request.signature or "", bool)():
-            return lambda _: None
         with self._lock:
+            if self._dropped.get(request.signature or "", bool)():
+                return lambda _: None
             if self._ignored and any(map(str(request).__contains__, self._ignored)):
                 return Request.forward
             self.seen.append(request)
             for rule in self._rules:
                 if rule[2] > 0 and rule[0].search(str(request)):
                     rule[2] -= 1
+                    if rule[3] and request.signature:
+                        self._dropped[request.signature] = rule[3]
                     return rule[1]
         return Request.forward
 

@@ -9,8 +9,8 @@ from .gateway import Action, Answer, Gateway, Request
 class Catch:
     """The next request whose method and path match. If it is stopped `before`, it reaches the server on `release`."""
 
-    def __init__(self, pattern: str, when: str):
-        self.pattern, self.when = re.compile(pattern), when
+    def __init__(self, pattern: str, when: str, body: bytes):
+        self.pattern, self.when, self.body = re.compile(pattern), when, body
         self.caught, self._released, self._done = threading.Event(), threading.Event(), threading.Event()
         self._answers = True
         self._signature: str | None = None
@@ -53,8 +53,13 @@ class Trap(Gateway):
     _catch: Catch | None = None
     _held: tuple[Catch, ...] = ()
 
-    def catch(self, pattern: str, when: str) -> Catch:
-        self._catch = catch = Catch(pattern, when)
+    def __init__(self, upstream: str):
+        super().__init__(upstream)
+        self._passed_puts: set[str] = set()
+
+    def catch(self, pattern: str, when: str, *, body: bytes = b"") -> Catch:
+        """Its body must also contain `body`. A late copy of a PUT that has passed already is not caught."""
+        self._catch = catch = Catch(pattern, when, body)
         return catch
 
     def _action_for(self, request: Request) -> Action:
@@ -64,7 +69,10 @@ class Trap(Gateway):
             if original := next((held for held in self._held if held._is_copy(request)), None):
                 return original._carry_copy
             catch = self._catch
-            if not (catch and catch.pattern.search(f"{request.method} {request.path}")):
+            is_match = catch and catch.pattern.search(f"{request.method} {request.path}") and catch.body in request.body
+            if not (catch and is_match) or request.signature in self._passed_puts:
+                if request.method == "PUT" and request.signature:
+                    self._passed_puts.add(request.signature)
                 return Request.forward
             catch._signature = request.signature
             self._catch, self._held = None, (*self._held, catch)

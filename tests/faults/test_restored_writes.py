@@ -107,13 +107,16 @@ def freeze_at(cluster: Cluster, gateway: Gateway, pattern: str) -> list[Request]
     """Its coordinator is frozen as it sends such a request, which is not forwarded but put in the list."""
     kept: list[Request] = []
 
+    def is_still() -> bool:
+        return any(is_frozen(node.pid) for node in cluster.coordinators)
+
     def keep(request: Request) -> None:
         cluster.coordinators[0].freeze()
-        # It may have hedged the request before it froze.
-        gateway.drop_copies(request, while_=lambda: is_frozen(cluster.coordinators[0].pid))
+        wait_until(is_still, "it to be frozen")
         kept.append(request)
 
-    gateway.on(pattern, keep)
+    # It may hedge the request before it is frozen.
+    gateway.on(pattern, keep, drop_copies_while=lambda: not kept or is_still())
     return kept
 
 

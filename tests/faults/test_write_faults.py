@@ -151,8 +151,10 @@ def test_a_cancel_or_a_limit_wins_before_the_commit_and_not_after(start, catalog
         place.run(f"INSERT INTO t {ORDERS}", limits={"query_max_run_time": "1s"})
     proxy.release()
 
-    catch = trap.catch(COMMITS[catalog], "before")
-    late = place.submit("INSERT INTO t VALUES (1, 'a')", limits={"query_max_run_time": "5s"})["id"]
+    # The collector may only now record, in a warehouse's log, that the last write was given up. That is not the commit.
+    late = "cancelled-too-late"
+    catch = trap.catch(COMMITS[catalog], "before", body=late.encode())
+    place.submit("INSERT INTO t VALUES (1, 'a')", id=late, limits={"query_max_run_time": "5s"})
     catch.wait()
     trap.down = True
     status = place.client.cancel(late)
