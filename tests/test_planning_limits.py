@@ -9,6 +9,7 @@ import pytest
 from pyiceberg.typedef import Record
 
 from harness import Cluster, wait_until
+from harness.cluster.illness import ahead_of_other_programs
 from harness.known_issues import Submission, happens, is_computing, outcome
 from harness.services.s3 import s3_env
 from harness.services.trap import Trap
@@ -24,7 +25,9 @@ LISTING = "SELECT * FROM w.information_schema.schemata WHERE "
 @pytest.fixture
 def cluster(new_cluster, tables, tmp_path) -> Cluster:
     (warehouse := tmp_path / "warehouse").mkdir()
-    return new_cluster(tables, coordinator={"catalog": f"w=warehouse:{warehouse}"}).start(1, 1)
+    # Planning's deadline is on the wall clock, so a coordinator that is kept off its core refuses sound statements.
+    with ahead_of_other_programs():
+        return new_cluster(tables, coordinator={"catalog": f"w=warehouse:{warehouse}"}).start(1, 1)
 
 
 def assert_survives(cluster: Cluster, machines, sql: str) -> None:

@@ -1,11 +1,13 @@
 """What feeds a stage of 2,000 tasks is lost, and so are the workers that rebuild it, three times over."""
 
+import contextlib
 from collections import Counter
 
 import pytest
 
 from harness import wait_until
 from harness.cluster import DISTRIBUTE
+from harness.cluster.illness import ahead_of_other_programs
 
 WIDE = "SELECT l_orderkey, l_linenumber, max(l_comment), count(*) FROM lineitem GROUP BY l_orderkey, l_linenumber"
 CORES = 8
@@ -17,6 +19,13 @@ SETTINGS = DISTRIBUTE | {
 }
 # With a cache on disk, a new worker would warm its cache from the first, and its rebuilds would not stall.
 OPTIONS = {"coordinator": SETTINGS, "worker": {"cache_disk": 0}}
+
+
+@pytest.fixture(autouse=True)
+def no_worker_is_starved(detectors):
+    """If other programs keep one off its cores its readers are rightly raced, which the counts do not allow for."""
+    with ahead_of_other_programs() if detectors == "patient" else contextlib.nullcontext():
+        yield
 
 
 @pytest.mark.parametrize("detectors", ["patient", "default"])
