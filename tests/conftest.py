@@ -17,6 +17,7 @@ from harness.services.etcd import Etcd
 from harness.services.iceberg_rest import IcebergRest
 from harness.services.s3 import S3
 from harness.services.store_proxy import StoreProxy
+from harness.system.files import let_globs_pass_over_missing_folders
 from harness.trino.server import small_trino
 from harness.workloads.load import Load, mixed_queries
 from harness.workloads.stalled import StalledScan
@@ -94,6 +95,7 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Func
 
 def pytest_configure() -> None:
     environment.isolate()
+    let_globs_pass_over_missing_folders()
     # Some tests open 800 connections, and a process keeps a socket for each port that its earlier tests have used.
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, 8192)), hard))

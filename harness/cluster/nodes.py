@@ -75,6 +75,10 @@ class Node:
         """By a coordinator, to clients."""
         return int(self._metrics()["holdfast_pages_served_total"])
 
+    def store_hedges(self) -> int:
+        """The extra copies that a coordinator has sent of late requests."""
+        return int(self._metrics()["holdfast_store_hedges_total"])
+
     def events(self, name: str) -> float:
         """How often a coordinator's scheduler has met this event."""
         return float(self._metrics()[f'holdfast_scheduler_events_total{{event="{name}"}}'])

@@ -150,9 +150,10 @@ def test_a_listing_asks_only_for_what_its_filters_may_let_pass(cluster, sql, row
 def test_the_columns_of_one_table_cost_no_look_at_the_others(new_cluster, tmp_path, s3, proxy):
     for name in "abc":
         write_folder(tmp_path / "tables" / name, id=[1])
-    client = new_cluster(s3.upload(tmp_path / "tables"), env=proxy.env).start(workers=1).client()
-    assert client.query("SELECT column_name FROM information_schema.columns WHERE table_name = 'b'").rows == [("id",)]
-    assert proxy.count("GET") == 1
+    cluster = new_cluster(s3.upload(tmp_path / "tables"), env=proxy.env).start(workers=1)
+    columns = cluster.client().query("SELECT column_name FROM information_schema.columns WHERE table_name = 'b'").rows
+    # A request that is late is sent again.
+    assert columns == [("id",)] and 1 <= proxy.count("GET") <= 1 + cluster.coordinators[0].store_hedges()
 
 
 def test_up_takes_catalogs(tmp_path):

@@ -109,6 +109,9 @@ def test_a_statement_takes_three_requests_of_the_witness_and_goes_on_without_it(
             client, before = real.start(0, 1).client(), len(bucket.seen)
             scene.query(client, "INSERT INTO t VALUES 'second'")
             requests = [it for it in list(bucket.seen)[before:] if "/_requests/" in it.path]
+            # A request that is late is sent again, with the same signature.
+            copies, requests = requests, list({it.signature: it for it in requests}.values())
+            assert len(copies) - len(requests) <= real.coordinators[0].store_hedges()
             assert [it.method for it in requests if it.path == requests[-1].path] == ["GET", "PUT", "PUT"]
 
             bucket.on(".", lambda _: Answer(503), ALWAYS)
