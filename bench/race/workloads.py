@@ -12,8 +12,9 @@ from harness.paths import DATA, build_once
 
 from ..cold.queries import UNJUDGED
 from ..cold.tables import Tables
+from ..freight import tables as freight
 from ..options import Options
-from . import encodings, web_log
+from . import encodings, text, web_log
 
 WORKLOADS = [
     "web-log",
@@ -24,8 +25,11 @@ WORKLOADS = [
     "analysts",
     "unseen",
     "encodings",
+    "text",
+    "freight",
     *tpc.QUERY_NAMES,
 ]
+FREIGHT_SCALE, FREIGHT_SEED = 2, 4
 
 
 @dataclass
@@ -41,6 +45,10 @@ class Query:
 def tables(options: Options) -> Path:
     if options.workload in tpc.QUERY_NAMES:
         return Tables(options.scale, options.layout, options.workload).on_this_machine()
+    if options.workload == "freight":
+        return freight.tables(FREIGHT_SCALE, FREIGHT_SEED, "lake")
+    if options.workload == "text":
+        return text.tables()
     return encodings.tables(options.rows) if options.workload == "encodings" else web_log.tables(options.rows)
 
 
@@ -50,6 +58,8 @@ def queries(options: Options) -> dict[str, Query]:
         found = {name: Query(sql) for name, sql in texts.items() if name not in unjudged}
     elif options.workload == "encodings" and not options.file:
         found = {name: Query(sql) for name, sql in encodings.QUERIES.items()}
+    elif options.workload == "text" and not options.file:
+        found = {name: Query(sql, {"duckdb": theirs}) for name, (sql, theirs) in text.queries().items()}
     else:
         found = _read_queries(options.file or Path(__file__).with_name(f"{options.workload}.sql"))
     return {name: query for name, query in found.items() if re.search(options.match, name)}

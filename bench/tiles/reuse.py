@@ -7,11 +7,13 @@ import random
 import statistics
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
 
 from ..figures import percentile, spread
 from ..options import Commands, Options, add_command, names
+from . import viewers
 from .clients import CUSTOMER_WEIGHTS, Tile
 from .dashboards import DAYS, WHOLE_TABLE, Shipments, TextTile, refresh, unique_tile
 from .rig import Figures, Rig, add_rig_options, add_viewers_option, start_rig, summary
@@ -41,12 +43,21 @@ class Run:
                 | cost
                 | {
                     "CPU ms": cost["coordinator ms"] + cost["worker ms"],
-                    "MB scanned": sum(tile.scanned_bytes for tile in sent) / len(sent) / 1e6,
+                    "MB scanned": self.scanned_bytes(sent) / len(sent) / 1e6,
                     "p95 of those that never repeat": percentile(unique, 0.95),
                     "repeats of a text": 1 - len(texts) / len(tiles) if tiles[0].reuse else "",
                 }
             )
         return sent
+
+    def scanned_bytes(self, tiles: Sequence[Tile]) -> int:
+        """Viewers are told no figures of their queries, so an admin asks for those."""
+        if not self.options.viewers:
+            return sum(tile.scanned_bytes for tile in tiles)
+        admin = self.rig.cluster.client(token=viewers.token_of(viewers.ADMIN))
+        with ThreadPoolExecutor(16) as pool:
+            statuses = pool.map(admin.status, [tile.id for tile in tiles if tile.id])
+            return sum(status["stats"]["scanned_bytes"] for status in statuses)
 
     def refreshes(self, customers: Sequence[int], seconds: float) -> list[TextTile]:
         return [tile for it in customers for tile in refresh(self.rng, it, self.rng.uniform(0, seconds), self.hour)]
@@ -71,7 +82,6 @@ class Run:
             self.send(tiles, name)
             self.send([dataclasses.replace(tile, reuse=False) for tile in tiles], f"{name}, off")
         on, off = self.figures[name], self.figures[f"{name}, off"]
-        # Viewers are told of no bytes.
         return [on[cost] / (off[cost] or math.nan) for cost in ("MB scanned", "CPU ms")]
 
 
