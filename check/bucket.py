@@ -66,9 +66,10 @@ class Bucket:
     def delete(self, key: str) -> None:
         _insist(lambda: self._s3.delete_object(Bucket=BUCKET, Key=key))
 
-    def keys(self, prefix: str) -> set[str]:
+    def keys(self, prefix: str, even_empty: bool = False) -> set[str]:
         pages = _insist(lambda: list(self._s3.get_paginator("list_objects_v2").paginate(Bucket=BUCKET, Prefix=prefix)))
-        return {entry["Key"] for page in pages for entry in page.get("Contents", []) if entry["Size"]}
+        files = (entry for page in pages for entry in page.get("Contents", []) if not entry["Key"].endswith("/"))
+        return {file["Key"] for file in files if file["Size"] or even_empty}
 
     def newest(self, prefix: str, most: int) -> list[str]:
         """Unlike the calls above, this and the next are tried only once."""

@@ -21,6 +21,13 @@ LAYOUTS = tuple(
     f"WITH (partitioning = ARRAY['branch'], format_version = {version}, max_previous_versions = 10000)"
     for version in (2, 3)
 )
+# The cluster compacts and expires these by itself. The ids of the queries that do so begin with `JOB`.
+KEPT_LAYOUTS = tuple(
+    f"{layout.removesuffix(')')}, auto_upkeep = true, auto_expiry = true,"
+    " extra_properties = MAP(ARRAY['history.expire.max-snapshot-age-ms'], ARRAY['10000']))"
+    for layout in LAYOUTS
+)
+JOB = "holdfast_job_"
 OPEN = Template(
     "open accounts",
     1,
@@ -81,6 +88,8 @@ UPKEEP = (
     _upkeep("merge manifests", 1, "optimize_manifests"),
     _upkeep("expire", 3, "expire_snapshots(retention_threshold => '0s')"),
 )
+_SWITCH_OFF = "ALTER TABLE {accounts} SET PROPERTIES auto_upkeep = false"
+END_UPKEEP = Template("end upkeep", 1, "bag", _SWITCH_OFF, NO_ROWS_WRITTEN, verb="upkeep")
 
 
 def _alteration(name: str, sql: str) -> Template:
@@ -148,6 +157,7 @@ HISTORY_COLUMNS = 'SELECT query_id, "user", principal, state, error_code FROM sy
 OWN_HISTORY = Template("own history", 1, "history", f"{HISTORY_COLUMNS} WHERE query_id LIKE '%{{a}}7'", rows=200)
 
 OF_ACCOUNTS = {
-    template.name: template for template in (OPEN, *CHANGES, *UPKEEP, *READS, *ALTERATIONS, *CHANGES_BESIDE_ALTERATIONS)
+    template.name: template
+    for template in (OPEN, *CHANGES, *UPKEEP, END_UPKEEP, *READS, *ALTERATIONS, *CHANGES_BESIDE_ALTERATIONS)
 }
 OF_REPORTS = {template.name: template for template in (*DASHBOARDS, *MASKED, OWN_HISTORY)}

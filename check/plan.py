@@ -9,6 +9,8 @@ USERS = ("ada", "bob")
 # The access rules leave this one little.
 GUEST = "eve"
 ATTACKER = "mal"
+# The number of the coordinator that is `--stable`.
+STABLE = 3
 WORKERS_PER_MACHINE = 2
 WORKER_MEMORY_BYTES = 1 << 30
 VOLUME_SERVERS = 3
@@ -24,6 +26,8 @@ LEAST_INSPECTION_SECONDS = 240
 SIEGES, SIEGE_SECONDS, REST_SECONDS = 8, 45, 10
 # Those in which a coordinator's requests hang last longer, since it gives a commit a minute before it hands that over.
 LONG_SIEGES, LONG_SIEGE_SECONDS = 2, 90
+# A run that is shorter, and not harsh, is the short form. It has fewer kinds of statement and fault.
+FULL_SECONDS = 180
 # How wrong the coordinators' clocks are, in turn: by more than the retention, and by less than S3 refuses.
 SKEW_SECONDS = (0, 660, -660, 0)
 
@@ -34,6 +38,10 @@ PORTS |= {"master": 12, "filer": 13, "s3": 14, "volume": 15, "catalog": 18}
 
 def token(user: str) -> str:
     return f"token-of-{user}"
+
+
+def is_full(seconds: int, harsh: bool) -> bool:
+    return harsh or seconds >= FULL_SECONDS
 
 
 def spills(engine: str) -> bool:
@@ -54,6 +62,10 @@ class Plan:
     binary: Path
     data: Path
     out: Path
+
+    @property
+    def is_full(self) -> bool:
+        return is_full(self.seconds, self.harsh)
 
     @property
     def churn_end(self) -> float:

@@ -3,6 +3,9 @@
 Every write stamps its rows with a `{marker}` of its own, so a table's rows say which writes it has, and how often.
 """
 
+from dataclasses import replace
+
+from check.plan import BUCKET
 from check.queries import BUCKETS, Template
 
 # A warehouse, and in a harsh run a REST catalog too.
@@ -65,6 +68,15 @@ DROP = _defining("drop", f"DROP {{kind}} {_NAME}")
 ADD = _writing("add", f"INSERT INTO {_NAME}", "TABLE_NOT_FOUND", "COMMIT_CONFLICT")["copied"]
 READ_NAME = Template("read name", 1, "written", summary(_NAME), rows=1, errors=("TABLE_NOT_FOUND",))
 
+# Each place is a folder below this one, and is named by `{table}`.
+EXPORTS = "exports"
+_TO = f"TO 's3://{BUCKET}/{EXPORTS}/{{table}}'"
+EXPORT_FORMATS = ("'PARQUET'", "'CSV', header = true", "'JSON', compression = 'GZIP'")
+EXPORT = {
+    source: replace(template, sql=f"UNLOAD ({SOURCES[source]}) {_TO} WITH (format = {{format}})")
+    for source, template in _writing("unload", "", "ALREADY_EXISTS").items()
+}
+
 # The rules are in cluster/engine.py.
 _DENIED = {"errors": ("PERMISSION_DENIED",)}
 OF_THE_GUEST = (
@@ -80,7 +92,9 @@ OF_THE_GUEST = (
         rows=700,
     ),
 )
+DENIED_EXPORT = Template("denied export", 1, "must_fail", f"UNLOAD (SELECT 1) {_TO} WITH (format = 'CSV')", **_DENIED)
 
+_EXPORTING = (*EXPORT.values(), DENIED_EXPORT)
 _SHARING = (*CREATE.values(), *INSERT.values(), *REPLACE.values(), READ)
 _NAMING = (MAKE_TABLE, MAKE_VIEW, RENAME, DROP, ADD, READ_NAME)
-BY_NAME = {template.name: template for template in _SHARING + _NAMING + OF_THE_GUEST}
+BY_NAME = {template.name: template for template in _SHARING + _NAMING + _EXPORTING + OF_THE_GUEST}

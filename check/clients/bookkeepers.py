@@ -1,6 +1,7 @@
 """Users who update, delete, merge, compact and expire one table at once, and read it before and after."""
 
 import contextlib
+import functools
 import itertools
 import uuid
 from collections import defaultdict
@@ -18,6 +19,7 @@ from check.plan import GUEST, USERS
 from check.queries import Template
 
 LEAST_TABLE_SECONDS = 10
+CHANGERS = 2
 CROWD, CROWD_PAUSE_SECONDS = 24, (10, 40)
 
 
@@ -29,12 +31,17 @@ class Bookkeepers(Authors):
     TABLE_SECONDS = 40
     CHANGES: Sequence[Template] = changes.CHANGES
     INSERTED_COLUMNS = ""
+    LAYOUTS = changes.LAYOUTS
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._opened: list[str] = []
 
     def jobs(self) -> list[Callable]:
         return [self._create_tables, self._fire_volleys, self._write_on, self._read_on, self._tidy]
 
     def _create_tables(self) -> None:
-        for number, layout in enumerate(itertools.cycle(changes.LAYOUTS)):
+        for number, layout in enumerate(itertools.cycle(self.LAYOUTS)):
             name, due = f"{self._prefix}{number}", now() + 1
             table = {"table": name, "accounts": f"{self.catalog}.default.{name}", "layout": layout}
             table["columns"] = self.INSERTED_COLUMNS
@@ -42,6 +49,7 @@ class Bookkeepers(Authors):
             with contextlib.closing(self._client(name)) as client:
                 if self._run(client, changes.OPEN, table, ATTENTIVE).ended == "complete":
                     self._current["accounts"], due = table, now() + self.TABLE_SECONDS
+                    self._opened.append(name)
             if due > self._plan.end - LEAST_TABLE_SECONDS:
                 return
             sleep_until(due)
@@ -98,6 +106,35 @@ class Crowd(Bookkeepers):
                 if self._current:
                     list(pool.map(change, [f"burst {burst} {n}" for n in range(CROWD)]))
                     sleep_until(min(now() + client.draw.uniform(*CROWD_PAUSE_SECONDS), self._plan.end))
+
+
+class Absentees(Bookkeepers):
+    """Change and read rows, and leave compaction and expiry to the cluster's automatic upkeep."""
+
+    TEAM = "kept_books_"
+    TABLE_SECONDS = 240
+    LAYOUTS = changes.KEPT_LAYOUTS
+
+    def jobs(self) -> list[Callable]:
+        changers = [functools.partial(self._change_on, f"changer {n}") for n in range(CHANGERS)]
+        return [self._create_tables, self._write_on, self._read_on, self._end_upkeep, *changers]
+
+    def _change_on(self, name: str) -> None:
+        for client in self._paced(name):
+            if table := self._any_table(client):
+                self._run(client, _any(client, self.CHANGES), table, ATTENTIVE)
+
+    def _end_upkeep(self) -> None:
+        """So that no job changes a table while it is inspected."""
+
+        def end(name: str) -> None:
+            with contextlib.closing(self._client(f"end of {name}")) as client:
+                table = {"table": name, "accounts": f"{self.catalog}.default.{name}"}
+                self._run(client, changes.END_UPKEEP, table, READING)
+
+        sleep_until(self._plan.end)
+        with ThreadPoolExecutor(CROWD) as pool:
+            list(pool.map(end, self._opened))
 
 
 class Maintainers(Bookkeepers):

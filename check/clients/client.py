@@ -18,6 +18,8 @@ ARROW = "application/vnd.apache.arrow.stream"
 CONNECT_SECONDS = 1
 # Above the 5 s that a page may wait, and long enough to hear what a frozen coordinator says when it wakes.
 ANSWER_SECONDS = 8
+# That of Trino's stock clients, which is above the 26 s that a request of its protocol may take.
+STOCK_ANSWER_SECONDS = 30
 NO_ANSWER = 0
 TRY_AGAIN = (NO_ANSWER, 202, 429, 503)
 WANDER = 0.1
@@ -52,6 +54,7 @@ class Client:
         self.record = record
         self.draw = random.Random(f"{plan.seed} {name}")
         self.at = self.draw.randrange(len(plan.engines))
+        self.answer_seconds = ANSWER_SECONDS
         self._connections: dict[int, http.client.HTTPConnection] = {}
 
     def move(self) -> None:
@@ -77,7 +80,7 @@ class Client:
         headers = {"Authorization": f"Bearer {token(event['user'])}"} | (headers or {})
         event["t0"] = now()
         try:
-            connection = self._connection(notes.get("wait", ANSWER_SECONDS))
+            connection = self._connection(notes.get("wait", self.answer_seconds))
             connection.request(method, path, body.encode(), headers)
             answer = connection.getresponse()
             content = answer.read()

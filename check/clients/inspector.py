@@ -84,7 +84,8 @@ class Inspector:
         deadline = now() + PATIENCE_SECONDS
         for name, table in zip(names, tables, strict=True):
             # An expiry may leave orphans.
-            expired = {snapshot["id"] for snapshot in table["snapshots"] if snapshot["rows"] is None}
+            jobs = [it for snapshot in table["snapshots"] for it in snapshot["fences"] if changes.JOB in it["query"]]
+            expired = {snapshot["id"] for snapshot in table["snapshots"] + jobs if snapshot["rows"] is None}
             while (strays := self._data_files(table["location"], expired | kept) - named) and now() < deadline:
                 time.sleep(1)
             self._record.add(event="table", table=name, strays=sorted(strays), **table)
@@ -201,7 +202,8 @@ def _read_table(catalog: str, files: _BucketIO, has_changes: bool, metadata_file
     """Every snapshot in the order of their commits: the query that made it, and a summary of all its rows.
 
     One that has expired is found in an earlier metadata file, and has `None` for its rows. A warehouse's rollback
-    adds none, so the snapshot that it made current is listed again, with `None` for its query.
+    adds none, so the snapshot that it made current is listed again, with `None` for its query. Those that must change
+    no row, of a failed write or of automatic upkeep, are the `fences` of the one before.
     """
     table = {"location": None, "current": None, "snapshots": [], "missing": [], "files": set()}
     if not metadata_file:
@@ -249,7 +251,9 @@ def _read_table(catalog: str, files: _BucketIO, has_changes: bool, metadata_file
                     manifest.content == ManifestContent.DATA and bool(entries[manifest.manifest_path])
                     for manifest in snapshot.manifests(files)
                 )
-            if (catalog, found["query"]) == (statements.REST_CATALOG, statements.FENCE) and table["snapshots"]:
+            is_fence = (catalog, query) == (statements.REST_CATALOG, statements.FENCE)
+            is_job = "holdfast.auto-upkeep" in metadata.properties and (query or "").startswith(changes.JOB)
+            if (is_fence or is_job) and table["snapshots"]:
                 table["snapshots"][-1]["fences"].append(found)
             else:
                 table["snapshots"].append(found | {"fences": []})

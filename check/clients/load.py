@@ -11,17 +11,18 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from check import changes, extremes, queries, statements
+from check import changes, extremes, queries, statements, texts
 from check.bucket import Bucket, init_warehouse
-from check.clients import api, trino
+from check.clients import api, balancer, trino
 from check.clients.attacker import Attacker
 from check.clients.authors import Authors
-from check.clients.bookkeepers import Bookkeepers, Crowd, Maintainers
-from check.clients.client import Client, GaveUpError, Query
+from check.clients.bookkeepers import Absentees, Bookkeepers, Crowd, Maintainers
+from check.clients.client import STOCK_ANSWER_SECONDS, Client, GaveUpError, Query
+from check.clients.exporters import Exporters
 from check.clients.inspector import Inspector
 from check.clients.writer import PAUSE_SECONDS, Writer, load_fixed_tables
 from check.cluster.machine import faults_file
-from check.cluster.schedule import CATALOG, SIEGE, SPACE, Fault, schedule
+from check.cluster.schedule import CATALOG, OUTAGES, SIEGE, SPACE, Fault, schedule
 from check.journal import now, sleep_until
 from check.plan import ADMIN, GUEST, RETENTION_SECONDS, SETTLE_SECONDS, USERS, WORKERS_PER_MACHINE, Plan
 from check.queries import Template
@@ -37,7 +38,7 @@ PACE_SECONDS = 4
 VOLLEY = 8
 VOLLEY_SECONDS = 0.7
 VOLLEY_CLIENTS = 48
-# No fault lasts over 15 s, and no query needs over a few. One that takes this long hangs.
+# No fault of the churn lasts over 30 s, and no query needs over a few. One that takes this long hangs.
 PATIENCE_SECONDS = 180
 RECOVERY_SECONDS = 60
 HABITS = {
@@ -54,6 +55,9 @@ TRINO_SHARE = 0.2
 EXTREME_CLIENTS = 8
 EXTREME_VOLLEY = 2
 PAUSING_HABITS = HABITS | {api.dawdle: 150}
+# A full run has clients that read text, and some that send a read by Trino's protocol just after an outage has begun.
+TEXT_CLIENTS = 3
+WAITING_CLIENTS = 8
 
 # Further clients, each with the SQL that it chooses from. They send each query several times, as a dashboard does.
 _OF_FIXED_TABLES = tuple(queries.BY_NAME[name] for name in ("totals", "lookup", "heaviest"))
@@ -79,11 +83,14 @@ class Load:
         self._record = Record(plan.out)
         self._writers = [Writer(plan, self._record, kind) for kind in PAUSE_SECONDS]
         catalogs = (statements.CATALOG, statements.REST_CATALOG) if plan.harsh else (statements.CATALOG,)
+        teams = [Authors, Bookkeepers]
+        teams += [Crowd, Maintainers] if plan.harsh else []
+        teams += [Absentees] if plan.is_full else []
         self._authors = [
-            team(plan, self._record, self._deadline, self._revisit, catalog)
-            for catalog in catalogs
-            for team in (Authors, Bookkeepers, *((Crowd, Maintainers) if plan.harsh else ()))
+            team(plan, self._record, self._deadline, self._revisit, catalog) for catalog in catalogs for team in teams
         ]
+        self._text_writers = [Writer(plan, self._record, kind) for kind in texts.CHANGING if plan.is_full]
+        self._exporters = Exporters(plan, self._record, self._deadline, self._revisit, statements.CATALOG)
         self._queries: list[Query] = []
         self._numbers = itertools.count()
         self._visits: queue.PriorityQueue[Visit] = queue.PriorityQueue()
@@ -95,6 +102,7 @@ class Load:
         self._record.add(event="run", seed=plan.seed, seconds=plan.seconds, harsh=plan.harsh, t0=now())
         jobs = [job for authors in self._authors for job in authors.jobs()] + (self._harsh_jobs() if plan.harsh else [])
         jobs += [functools.partial(self._report, f"reporter {n}", templates) for n, templates in enumerate(REPORTERS)]
+        jobs += self._full_jobs() if plan.is_full else []
         with ThreadPoolExecutor(CLIENTS + AUDITORS + len(self._writers) + len(jobs) + 1) as pool:
             audits = [pool.submit(self._audit, f"auditor {n}") for n in range(AUDITORS)]
             work = [pool.submit(writer.run) for writer in self._writers]
@@ -112,6 +120,23 @@ class Load:
         self._inspect()
         for machine in plan.machines:
             (plan.out / faults_file(machine)).write_bytes(self._bucket.get(faults_file(machine)))
+
+    def _full_jobs(self) -> list[Callable]:
+        return [
+            *(writer.run for writer in self._text_writers),
+            *(functools.partial(self._use, f"text user {n}", texts.TEMPLATES) for n in range(TEXT_CLIENTS)),
+            *self._exporters.jobs(),
+            *(functools.partial(balancer.watch, self._plan, self._record, n) for n in range(len(self._plan.engines))),
+            *(functools.partial(self._wait_through_outages, f"waiting user {n}") for n in range(WAITING_CLIENTS)),
+        ]
+
+    def _wait_through_outages(self, name: str) -> None:
+        client = Client(self._plan, self._record, name)
+        client.answer_seconds = STOCK_ANSWER_SECONDS
+        for fault in schedule(self._plan):
+            if fault.id.startswith(OUTAGES):
+                sleep_until(fault.at + client.draw.uniform(0, 2))
+                self._one_query(client, _OF_FIXED_TABLES, trino_share=1)
 
     def _harsh_jobs(self) -> list[Callable]:
         templates = extremes.PAUSING + extremes.NEAR_A_LIMIT
@@ -170,16 +195,17 @@ class Load:
                     client.at = int(machine.removeprefix("engine"))
                 self._one_query(client, templates)
 
-    def _one_query(self, client: Client, templates: Sequence[Template]) -> None:
+    def _one_query(self, client: Client, templates: Sequence[Template], trino_share: float = TRINO_SHARE) -> None:
         draw = client.draw
         (template,) = draw.choices(templates, [template.weight for template in templates])
-        values = {"a": draw.randrange(queries.VARIANTS), "table": draw.choice(self._writers).table}
+        writers = self._text_writers if template in texts.TEMPLATES else self._writers
+        values = {"a": draw.randrange(queries.VARIANTS), "table": draw.choice(writers).table}
         sql = template.sql.format(**values)
         user = GUEST if template in changes.MASKED else draw.choice(USERS)
         query = Query(f"q{next(self._numbers)}", user, {}, self._deadline())
         about = {"event": "query", "template": template.name, "values": values, "user": query.user, "t0": now()}
         with self._patience(query):
-            if draw.random() < TRINO_SHARE:
+            if draw.random() < trino_share:
                 self._record.add(**about, query=query.id, habit="trino")
                 answer = trino.start(client, query, sql, template)
                 if "id" not in answer["body"]:
@@ -251,6 +277,7 @@ class Load:
             recalls = pool.map(self._recall, [query for query in self._queries if query.id in archived][-RECALLED:])
             for authors in self._authors:
                 inspector.read_tables(authors.catalog, authors.tables, isinstance(authors, Bookkeepers), self._queries)
+            self._exporters.inspect()
             if self._plan.harsh:
                 inspector.search_catalog()
             ended = {query.id for query in self._queries if query.ended}

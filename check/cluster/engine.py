@@ -25,7 +25,7 @@ from check.plan import (
     spills,
     token,
 )
-from check.statements import CATALOG, REST_CATALOG
+from check.statements import CATALOG, EXPORTS, REST_CATALOG
 
 SHORT_QUEUE = ("--max-running-adhoc=3", "--max-queued=3")
 ANY_ZONE = ("--span-zones-after-seconds=0",)
@@ -59,6 +59,7 @@ table = "shipments"
 allow = ["read"]
 filter = "port <> length(current_user) AND customer IN (SELECT id FROM holdfast.default.customers WHERE tier < 4)"
 masks = {{ customer = "customer % 100", state = "substr(state, 1, 1) || '***'" }}
+reuse = true
 
 [[rule]]
 users = ["{GUEST}"]
@@ -66,6 +67,7 @@ table = "*books_*"
 allow = ["read"]
 filter = "(balance + pin) % 3 > 0"
 masks = {{ pin = "pin % 10" }}
+reuse = true
 
 [[rule]]
 users = ["{GUEST}"]
@@ -78,7 +80,7 @@ allow = ["read"]
 
 [[rule]]
 users = {list(USERS)}
-allow = ["read", "write"]
+allow = ["read", "write", "external_location"]
 """
 
 
@@ -146,6 +148,7 @@ def processes(plan: Plan, machine: str) -> dict[str, Process]:
         f"--catalog={CATALOG}={WAREHOUSE}",
         *([f"--catalog={REST_CATALOG}={plan.url(plan.store, 'catalog')}"] if plan.harsh else []),
         *(["--least-orphan-age-seconds=0"] if plan.harsh else []),
+        f"--external-location=s3://{BUCKET}/{EXPORTS}",
         f"--access={plan.data / 'access.toml'}",
         f"--retention-seconds={RETENTION_SECONDS}",
         "--sweep-seconds=10",

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from check.cluster import sandbox
 from check.cluster.machine import faults_file
-from check.cluster.schedule import FROM_OUTSIDE, Fault, schedule
+from check.cluster.schedule import FROM_OUTSIDE, POOR_LINKS, Fault, schedule
 from check.journal import Journal, now, sleep_until
 from check.plan import Plan
 
@@ -52,6 +52,9 @@ def _play_outside(plan: Plan, boxes: dict[str, sandbox.Box]) -> None:
         began = now()
         if fault.action == "power":
             struck = box.lose_power(fault.seconds)
+        elif fault.action in POOR_LINKS:
+            port = plan.port("worker", int(fault.targets[0].partition("/worker")[2]))
+            struck = box.impair(fault.id, port, fault.action, fault.seconds)
         else:
             others = [boxes[name].address for name in fault.others]
             struck = box.cut(fault.id, others, fault.action == "cut one way", fault.seconds)

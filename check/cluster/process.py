@@ -15,7 +15,8 @@ from check.cluster.schedule import Fault
 from check.journal import now
 
 # A crawling program stands still and runs by turns, too briefly to miss a heartbeat.
-CRAWL_SECONDS = (0.19, 0.01)
+# One that is throttled runs for 30% of the time.
+TURNS_SECONDS = {"crawl": (0.19, 0.01), "throttle": (0.07, 0.03)}
 
 
 def program(name: str) -> str:
@@ -67,9 +68,9 @@ class Process:
             time.sleep(fault.seconds)
             self.signal(signal.SIGCONT)
             return True
-        if fault.action == "crawl":
+        if fault.action in TURNS_SECONDS:
             while now() < fault.at + fault.seconds:
-                for number, seconds in zip((signal.SIGSTOP, signal.SIGCONT), CRAWL_SECONDS, strict=True):
+                for number, seconds in zip((signal.SIGSTOP, signal.SIGCONT), TURNS_SECONDS[fault.action], strict=True):
                     self.signal(number)
                     time.sleep(seconds)
             return True

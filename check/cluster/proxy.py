@@ -17,6 +17,7 @@ REFUSAL = b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n
 DENIAL = b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 NO_ROOM = b"HTTP/1.1 507 Insufficient Storage\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 ANSWERS = {"errors": REFUSAL, "refused": DENIAL, "full": NO_ROOM, "tables refused": DENIAL, "writes refused": DENIAL}
+ANSWERS |= {"down": REFUSAL}
 CHUNK_BYTES = 1 << 18
 # Of every request, as in a cloud. It also widens the moments in which a fault can strike a write.
 LATENCY_SECONDS = (0.005, 0.04)
@@ -26,6 +27,7 @@ SHARES = {
     "errors": 0.4,
     "lost answers": 0.4,
     "torn answers": 0.4,
+    "down": 1.0,
     "stall": 1.0,
     "refused": 1.0,
     "full": 1.0,

@@ -16,6 +16,11 @@ from pathlib import Path
 EXT4_IOC_SHUTDOWN = 0x8004587D
 NO_LOG_FLUSH = struct.pack("I", 2)
 INSIDE = "CHECK_IN_SANDBOX"
+# The packets that a poor link drops, in the words of nftables.
+DROPPED = {
+    "thin link": "limit rate over 500 kbytes/second burst 128 kbytes",
+    "lossy link": "numgen random mod 100 < 10",
+}
 
 
 def enter() -> None:
@@ -83,11 +88,19 @@ class Box:
 
     def cut(self, name: str, others: list[str], one_way: bool, seconds: float) -> bool:
         """Drops packets from the others and, unless `one_way`, to them. Returns whether any were dropped."""
-        table = f"inet {name.replace('-', '_')}"
         peers = "{ " + ", ".join(others) + " }"
         chains = f"chain ingress {{ type filter hook input priority 0; ip saddr {peers} counter drop; }}\n"
         if not one_way:
             chains += f"chain egress {{ type filter hook output priority 0; ip daddr {peers} counter drop; }}\n"
+        return self._drop(name, chains, seconds)
+
+    def impair(self, name: str, port: int, link: str, seconds: float) -> bool:
+        """Drops some of the packets that a port sends. Returns whether any were dropped."""
+        rule = f"tcp sport {port} {DROPPED[link]} counter drop"
+        return self._drop(name, f"chain egress {{ type filter hook output priority 0; {rule}; }}\n", seconds)
+
+    def _drop(self, name: str, chains: str, seconds: float) -> bool:
+        table = f"inet {name.replace('-', '_')}"
         nft = f"{self._inside} nft"
         _run(f"{nft} -f -", f"table {table} {{\n{chains}}}\n")
         time.sleep(seconds)

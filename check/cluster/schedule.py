@@ -8,6 +8,7 @@ import random
 from dataclasses import dataclass, replace
 
 from check.plan import (
+    FULL_SECONDS,
     LONG_SIEGE_SECONDS,
     REST_SECONDS,
     SIEGE_SECONDS,
@@ -15,11 +16,13 @@ from check.plan import (
     VOLUME_SERVERS,
     WORKERS_PER_MACHINE,
     Plan,
+    is_full,
     spills,
 )
 
 # No machine can do these to itself.
-FROM_OUTSIDE = ("power", "cut", "cut one way")
+POOR_LINKS = ("thin link", "lossy link")
+FROM_OUTSIDE = ("power", "cut", "cut one way", *POOR_LINKS)
 
 
 @dataclass(frozen=True)
@@ -127,6 +130,13 @@ LANES = BASIC_LANES | {
     SPACE: ((Kind("space in the store", "full", 3, 8),), 40, 70),
 }
 
+# The short form has neither of these lanes. An outage outlasts the 20 s for which a submission is tried.
+OUTAGES = "outages"
+FULL_LANES = LANES | {
+    "slowness": (tuple(Kind("worker", action, 15, 30) for action in (*POOR_LINKS, "throttle")), 20, 40),
+    OUTAGES: ((Kind("all engines from etcd", "cut", 25, 30), Kind("store", "down", 25, 30)), 220, 320),
+}
+
 # The rest is for a harsh run.
 MISHAPS = ("lost requests", "lost answers", "repeats", "late requests", "late repeats", "error pages", "refusals")
 OF_THE_CATALOG = (*(Kind("catalog", mishap, 4, 10) for mishap in MISHAPS), Kind("catalog", "mishaps", 4, 10, cards=3))
@@ -143,7 +153,7 @@ OUTCASTS = (
 ATTACKS = ("flood", "huge SQL", "unfinished requests", "unread results")
 # It too strikes only what writes.
 CATALOG = "catalog"
-HARSH_LANES = LANES | {
+HARSH_LANES = FULL_LANES | {
     CATALOG: (OF_THE_CATALOG, 0.5, 4),
     "epidemics": (EPIDEMICS, 10, 25),
     "outcasts": ((*OUTCASTS, Kind("zombie coordinator", "freeze", 11, 25, cards=2)), 15, 30),
@@ -151,6 +161,7 @@ HARSH_LANES = LANES | {
 }
 SIEGE = "siege"
 HUNG_COORDINATOR = "for one coordinator: stall"
+STALLED_STORE = f"store {HUNG_COORDINATOR}"
 BESIEGERS = (
     *((kind.who, kind.action) for kind in EPIDEMICS + OUTCASTS),
     ("catalog for one coordinator", "stall"),
@@ -158,12 +169,12 @@ BESIEGERS = (
 )
 
 
-def lanes(harsh: bool) -> dict[str, tuple]:
-    return HARSH_LANES if harsh else LANES
+def lanes(seconds: int, harsh: bool) -> dict[str, tuple]:
+    return HARSH_LANES if harsh else FULL_LANES if is_full(seconds, harsh) else LANES
 
 
 def schedule(plan: Plan) -> list[Fault]:
-    faults = [fault for lane in lanes(plan.harsh) for fault in _lane(plan, lane)]
+    faults = [fault for lane in lanes(plan.seconds, plan.harsh) for fault in _lane(plan, lane)]
     return sorted([*faults, *(_sieges(plan) if plan.harsh else ())], key=lambda fault: fault.at)
 
 
@@ -182,6 +193,8 @@ def _lane(plan: Plan, lane: str):
     kinds, least_pause, most_pause = HARSH_LANES[lane]
     draw = random.Random(f"{plan.seed} {lane}")
     at, deck, number = plan.start + draw.uniform(3, 10), [], 0
+    # The clients first need time to create their tables.
+    at += FULL_SECONDS / 2 if lane == OUTAGES else 0
     while True:
         if not deck:
             deck = [kind for kind in kinds for _ in range(kind.cards)]
@@ -238,6 +251,7 @@ def _aim(plan: Plan, who: str, draw: random.Random) -> tuple[list[str], list[str
         # Clients still reach a machine that is cut off, so that it has the chance to tell them something stale.
         "engine machine": (engines[:1], engines[1:] + ledgers + ["store"]),
         "engine from etcd": (engines[:1], ledgers),
+        "all engines from etcd": (engines, ledgers),
         "engine from engine": (engines[:1], engines[1:2]),
         "half of the engines": (engines[:half], engines[half:]),
     }[who]

@@ -113,7 +113,8 @@ def branches(story: Story) -> set[int]:
     """Those whose files it may change."""
     if story.template.name == "optimize" or story.template in (changes.TRUNCATE, changes.ROLLBACK):
         return set(range(changes.BRANCHES))
-    if story.template.name in ("expire", "merge manifests") or story.template in (changes.OPEN, *changes.ALTERATIONS):
+    without_files = (changes.OPEN, changes.END_UPKEEP, *changes.ALTERATIONS)
+    if story.template.name in ("expire", "merge manifests") or story.template in without_files:
         return set()
     return {story.about["values"]["a"] % changes.BRANCHES}
 

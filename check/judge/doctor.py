@@ -5,13 +5,13 @@ import dataclasses
 import itertools
 from collections.abc import Callable, Iterator
 
-from check import changes, extremes
+from check import changes, extremes, texts
 from check.cluster.schedule import HUNG_COORDINATOR
 from check.judge.errors import Losses
 from check.judge.harsh import Sieges
 from check.judge.history import History, Story, Table, is_done_without_rows
 from check.judge.unknown import Causes
-from check.plan import ATTACKER, GUEST, RETENTION_SECONDS, USERS
+from check.plan import ATTACKER, GUEST, RETENTION_SECONDS, STABLE, USERS
 from check.queries import NAMED_TWICE, Template
 
 
@@ -181,8 +181,16 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
     ):
         yield checker, name, suits, spoil
     yield from _forged_reports(history)
+    if history.is_full:
+        for template in texts.TEMPLATES:
+            yield "right_rows", f"{template.name}: a lost row", _is_of(template.name), _edit_first_page(lambda r: r[1:])
+        yield "reads_wait_through_outages", "a read that gave up", _is_trino_read, _give_up_on_etcd
     if history.run["harsh"]:
         yield from _harsh_forgeries(history)
+
+
+def _give_up_on_etcd(_: History, story: Story) -> None:
+    story.answered("trino start")[0]["body"] |= _refusal("LEDGER_UNAVAILABLE", True)
 
 
 def _forged_reports(history: History) -> Iterator[tuple[str, str, Callable, Callable]]:
@@ -632,6 +640,41 @@ def _forged_harsh_tables() -> Iterator[tuple[str, str, Callable, Callable]]:
     yield "races_have_an_order", "a table lost by a rename that ended unknown", _only_rename, _lose_in_an_unknown_rename
 
 
+def _forged_full_tables() -> Iterator[tuple[str, str, Callable, Callable]]:
+    def winner(place: Table) -> Story | None:
+        return next(filter(_is_write, place.writes), None) if place.looks else None
+
+    def job(table: Table) -> dict | None:
+        fences = (fence for snapshot in table.snapshots for fence in snapshot["fences"])
+        return next((fence for fence in fences if fence["query"].startswith(changes.JOB)), None)
+
+    for name, spoil in (
+        ("rows twice", lambda place: place.looks[-1]["rows"].append(place.looks[-1]["rows"][0])),
+        ("files that were not there yet", lambda place: place.looks[0].update(rows=[], success=False)),
+        ("no _SUCCESS", lambda place: place.looks[-1].update(success=False)),
+        ("files of a cancelled export", lambda place: winner(place).ending["body"].update(state="cancelled")),
+        ("two winners", lambda place: place.stories.append(winner(place))),
+        ("a worker's file that stays", lambda place: place.looks[-1]["strays"].append("_holdfast-0/a")),
+    ):
+        yield "exports_are_whole", name, winner, spoil
+    yield "changes_are_serial", "a job that lost rows", job, lambda table: job(table).update(rows=[])
+
+
+def _forged_full_runs(history: History) -> Iterator[tuple[str, str, dict]]:
+    def answering(coordinator: int, *codes: int) -> dict:
+        bodies = {200: {"id": "c"}, 503: _refusal("LEDGER_UNAVAILABLE", True)}
+        return {"probes": {coordinator: [{"code": code, "body": bodies[code], "t0": 0, "t1": 0} for code in codes]}}
+
+    yield "readiness_is_true", "a coordinator that stays out", answering(0, 200, 503)
+    yield "readiness_is_true", "the last of its kind taken out", answering(STABLE, 200, 503, 200)
+    if history.run["harsh"]:
+        ready = history.probes[0][-1]
+        blind = {n: [it | {"code": 200, "body": ready["body"]} for it in its] for n, its in history.probes.items()}
+        yield "readiness_is_true", "ready without its store", {"probes": blind}
+    for name in ("text_stories", "places", "kept"):
+        yield "hard_enough", f"no {name.replace('_', ' ')}", {name: []}
+
+
 def _forged_harsh_runs(history: History) -> tuple[tuple[str, str, dict], ...]:
     swollen = {"event": "memory", "target": "engine0/worker0", "bytes": 1100 << 20}
     unbesieged = [event for event in history.incidents if event.get("kind") != "attacker: all at once"]
@@ -645,6 +688,9 @@ def _forged_harsh_runs(history: History) -> tuple[tuple[str, str, dict], ...]:
             "accounts": [],
             "reports": [],
             "extreme_stories": [],
+            "text_stories": [],
+            "places": [],
+            "kept": [],
         }
 
     return (
@@ -681,6 +727,7 @@ def _forged_runs(history: History) -> Iterator[tuple[str, str, History]]:
         ("no_node_crashes", "a crash", {"incidents": [crash]}),
         ("no_node_crashes", "an exit that nobody asked for", {"incidents": [crash | {"code": 1}]}),
         ("collected", "an output that stays", {"leftovers": ["store/outputs/q1/0"]}),
+        *(_forged_full_runs(history) if history.is_full else ()),
         *(_forged_harsh_runs(history) if history.run["harsh"] else ()),
     ):
         yield checker, name, dataclasses.replace(history, **forged)
@@ -695,7 +742,8 @@ def examine(history: History, sound: list[Story], tables: list[Table], checkers:
             spoil(history, story)
         results[checker, name] = "not tried" if not story else "caught" if any(checkers[checker](story)) else "missed"
     of_harsh_tables = _forged_harsh_tables() if history.run["harsh"] else ()
-    for checker, name, suits, spoil in (*_forged_tables(), *_forged_accounts(), *of_harsh_tables):
+    of_full_tables = _forged_full_tables() if history.is_full else ()
+    for checker, name, suits, spoil in (*_forged_tables(), *_forged_accounts(), *of_harsh_tables, *of_full_tables):
         table = copy.deepcopy(next(filter(suits, tables), None))
         if table:
             spoil(table)

@@ -5,16 +5,17 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from check import changes, extremes, journal, queries, statements
+from check import changes, extremes, journal, queries, statements, texts
 from check.clients.client import NO_ANSWER
 from check.cluster.schedule import SIEGE
 from check.judge.unknown import Causes
-from check.plan import ADMIN
+from check.plan import ADMIN, is_full
 from check.record import EVENTS_FILE, Pages
 
 FINAL = ("complete", "failed", "cancelled")
 NEVER = float("inf")
 TEMPLATES = queries.BY_NAME | statements.BY_NAME | extremes.BY_NAME | changes.OF_ACCOUNTS | changes.OF_REPORTS
+TEMPLATES |= texts.BY_NAME
 
 
 @dataclass
@@ -148,6 +149,8 @@ class Table:
     name: str
     stories: list[Story]
     found: dict | None
+    # If it is the place of an `UNLOAD`: what was there just after each that completed, and at the end.
+    looks: list[dict] = field(default_factory=list)
 
     @property
     def through_rest(self) -> bool:
@@ -156,6 +159,11 @@ class Table:
     @property
     def has_changes(self) -> bool:
         return any(story.about["template"] in changes.OF_ACCOUNTS for story in self.stories)
+
+    @property
+    def is_kept(self) -> bool:
+        """By the cluster's automatic upkeep."""
+        return any(story.about["values"].get("layout") in changes.KEPT_LAYOUTS for story in self.stories)
 
     @property
     def is_altered(self) -> bool:
@@ -214,6 +222,16 @@ class History:
     extreme_stories: list[Story]
     traces: list[str] | None
     audits: list[dict]
+    # Of a full run: those of texts.py, the places of exports, the tables with automatic upkeep, and each coordinator's
+    # answers to `/v1/ready`.
+    text_stories: list[Story]
+    places: list[Table]
+    kept: list[Table]
+    probes: dict[int, list[dict]]
+
+    @property
+    def is_full(self) -> bool:
+        return is_full(self.run["seconds"], self.run["harsh"])
 
     @property
     def warehouse_stories(self) -> list[Story]:
@@ -230,7 +248,8 @@ class History:
     @property
     def all_stories(self) -> list[Story]:
         of_tables = self.warehouse_stories + self.rest_stories
-        return self.stories + of_tables + self.extreme_stories + self.account_stories + self.reports
+        of_a_full_run = self.text_stories + stories_of(self.places + self.kept)
+        return self.stories + of_tables + self.extreme_stories + self.account_stories + self.reports + of_a_full_run
 
     @property
     def sieges(self) -> list[dict]:
@@ -252,6 +271,9 @@ class History:
             reports=early(self.reports),
             tables=early_tables(self.tables),
             accounts=early_tables(self.accounts),
+            text_stories=early(self.text_stories),
+            places=early_tables(self.places),
+            kept=early_tables(self.kept),
         )
 
     @property
@@ -293,7 +315,12 @@ def load(out: Path) -> History:
     for event in events["orphan"]:
         by_any_id[event["query"]].left_an_orphan_of = event["put_at"]
     plain, extreme, tables = [], [], {found["table"]: Table(found["table"], [], found) for found in events["table"]}
-    reports = []
+    reports, of_text, probes = [], [], defaultdict(list)
+    for request in events["request"]:
+        if request["op"] == "ready":
+            probes[request["to"]].append(request)
+    for look in events["place"]:
+        tables.setdefault(look["table"], Table(look["table"], [], None)).looks.append(look)
     for story in stories.values():
         name = story.about["values"]["table"]
         if story.about["template"] in queries.BY_NAME:
@@ -302,6 +329,8 @@ def load(out: Path) -> History:
             extreme.append(story)
         elif story.about["template"] in changes.OF_REPORTS:
             reports.append(story)
+        elif story.about["template"] in texts.BY_NAME:
+            of_text.append(story)
         else:
             tables.setdefault(name, Table(name, [], None)).stories.append(story)
     for table in tables.values():
@@ -310,8 +339,8 @@ def load(out: Path) -> History:
     return History(
         run=events["run"][0],
         stories=plain,
-        tables=[table for table in tables.values() if not table.has_changes],
-        accounts=[table for table in tables.values() if table.has_changes],
+        tables=[table for table in tables.values() if not table.has_changes and not table.looks],
+        accounts=[table for table in tables.values() if table.has_changes and not table.is_kept],
         reports=reports,
         due_in_history={query for read in events["history"] for query in read["due"]},
         commits=commits,
@@ -323,7 +352,15 @@ def load(out: Path) -> History:
         extreme_stories=extreme,
         traces=next((search["names"] for search in events["traces"]), None),
         audits=events["audit so far"],
+        text_stories=of_text,
+        places=[table for table in tables.values() if table.looks],
+        kept=[table for table in tables.values() if table.is_kept],
+        probes=probes,
     )
+
+
+def stories_of(tables: list[Table]) -> list[Story]:
+    return [story for table in tables for story in table.stories]
 
 
 def _attribute_rollbacks(table: Table) -> None:

@@ -3,7 +3,7 @@
 import duckdb
 import pyarrow as pa
 
-from check import tables
+from check import tables, texts
 from check.clients.client import as_json
 
 
@@ -12,7 +12,7 @@ class Oracle:
         self._db = duckdb.connect(config={"threads": 2})
         self._answers: dict[str, list[tuple]] = {}
         batches = pa.concat_tables(tables.batch(seed, number) for number in range(tables.BATCHES))
-        for name, table in (tables.fixed(seed) | {"all_batches": batches}).items():
+        for name, table in (tables.fixed(seed) | texts.fixed(seed) | {"all_batches": batches}).items():
             self._db.from_arrow(table).create(name)
 
     def answer(self, sql: str) -> list[tuple]:

@@ -22,7 +22,7 @@ def _is_forestalled(story: Story) -> bool:
     )
     never_ran = all(request["body"]["state"] == "failed" for request in story.statuses) and not story.most("tasks")
     is_denied = story.outcome == "failed" and story.error == "PERMISSION_DENIED" and not story.answered("page")
-    return story.template.name == "denied write" and was_in_doubt and never_ran and is_denied
+    return story.template.name in ("denied write", "denied export") and was_in_doubt and never_ran and is_denied
 
 
 def audited_once(story: Story) -> Iterator[str]:

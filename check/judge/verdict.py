@@ -16,6 +16,7 @@ from check.judge import (
     harsh,
     history,
     lifecycle,
+    outages,
     paging,
     procedures,
     security,
@@ -65,6 +66,7 @@ def judge(out: Path) -> bool:
     gc.disable()
     run = history.load(out)
     of_the_run = OF_THE_RUN + (OF_A_HARSH_RUN if run.run["harsh"] else ())
+    of_the_run += (outages.readiness_is_true,) if run.is_full else ()
     violations = [f"{checker.__name__}: {wrong}" for checker in of_the_run for wrong in checker(run)]
     found = _object_in_parallel(run, out)
     stories = run.all_stories
@@ -72,13 +74,15 @@ def judge(out: Path) -> bool:
     violations += [f"{wrong} ({story.id}, {story.template.name})" for story in broken for wrong in found[story.id]]
     sound = [story for story in stories if not found[story.id]]
     of_each_table, of_accounts, sound_tables = _of_each_table(run), _of_accounts(run), []
-    for table in run.tables + run.accounts:
-        its_checkers = of_accounts if table.has_changes else of_each_table
+    of_places = (writes.Contents(run).exports_are_whole,) if run.is_full else ()
+    for table in run.tables + run.accounts + run.kept + run.places:
+        its_checkers = of_places if table.looks else of_accounts if table.has_changes else of_each_table
         wrongs = [f"{checker.__name__}: {wrong} ({table.name})" for checker in its_checkers for wrong in checker(table)]
         violations += wrongs
         broken += table.stories if wrongs else []
         sound_tables += [] if wrongs else [table]
-    checkers = {checker.__name__: checker for checker in _of_each_query(run) + of_each_table + of_accounts + of_the_run}
+    every = _of_each_query(run) + of_each_table + of_accounts + of_places + of_the_run
+    checkers = {checker.__name__: checker for checker in every}
     forgeries = doctor.examine(run, sound, sound_tables, checkers)
     violations += [f"a forgery was missed: {name}" for name, result in forgeries.items() if result == "missed"]
     verdict = {
@@ -105,6 +109,7 @@ def _of_each_query(run: history.History) -> tuple:
         statements.in_the_history_once,
         statements.history_is_ones_own_and_grows,
         errors.Losses(run).only_the_store_loses_outputs,
+        *([outages.reads_wait_through_outages] if run.is_full else []),
         *(_of_each_harsh_query(run) if run.run["harsh"] else ()),
     )
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from check import changes, extremes
 from check.cluster.schedule import BASIC_LANES, lanes
-from check.judge.history import History, Story, Table
+from check.judge.history import History, Story, Table, stories_of
 from check.plan import GUEST, SIEGES
 from check.queries import NAMED_TWICE
 
@@ -47,8 +47,17 @@ LEAST_A_MINUTE_IF_LONG = {
     "changes of rows complete after a loss or a takeover": 1,
     "compactions committed": 1,
     "snapshots expired": 5,
+    "snapshots of automatic upkeep": 0.2,
+    "snapshots that automatic upkeep expired": 1,
+    "reads that waited through an outage": 0.1,
     "reads of changing tables that reused work": 5,
     "reads of changing tables that reused a whole result": 1,
+}
+LEAST_A_FULL_MINUTE = {
+    "complete on text": 5,
+    "exports complete": 3,
+    "changes of rows beside automatic upkeep": 2,
+    "checks of readiness answered": 100,
 }
 LEAST_A_HARSH_MINUTE = LEAST_A_MINUTE | {
     "writes complete through REST": 15,
@@ -138,7 +147,36 @@ def counts(history: History) -> dict[str, int]:
         "in the audit log": sum(bool(story.audit_lines) for story in history.all_stories),
         **_counts_of_writes(history),
         **_counts_of_changes(history),
+        **(_counts_of_a_full_run(history) if history.is_full else {}),
         **(_counts_of_a_harsh_run(history) if history.run["harsh"] else {}),
+    }
+
+
+def _counts_of_a_full_run(history: History) -> dict[str, int]:
+    def complete(stories: list[Story]) -> list[Story]:
+        return [story for story in stories if story.outcome == "complete"]
+
+    exports = complete(stories_of(history.places))
+    snapshots = [snapshot for table in history.kept for snapshot in table.snapshots]
+    probes = Counter(probe["code"] for probes in history.probes.values() for probe in probes)
+    return {
+        "complete on text": len(complete(history.text_stories)),
+        "exports complete": len(exports),
+        "exports complete after a loss or a takeover": sum(
+            story.most("recovery_attempts") + story.most("takeovers") > 0 for story in exports
+        ),
+        "changes of rows beside automatic upkeep": sum(
+            story.template in changes.CHANGES for story in complete(stories_of(history.kept))
+        ),
+        "snapshots of automatic upkeep": sum(
+            fence["query"].startswith(changes.JOB) for snapshot in snapshots for fence in snapshot["fences"]
+        ),
+        "snapshots that automatic upkeep expired": sum(snapshot["rows"] is None for snapshot in snapshots),
+        "checks of readiness answered": probes[200] + probes[503],
+        "checks of readiness that failed": probes[503],
+        "reads that waited through an outage": sum(
+            story.is_held_read and bool(story.ending) for story in history.stories
+        ),
     }
 
 
@@ -247,7 +285,7 @@ def failures(history: History) -> Counter:
 
 def hard_enough(history: History) -> Iterator[str]:
     found, minutes, harsh = counts(history.before_the_sieges()), history.run["seconds"] / 60, history.run["harsh"]
-    floors = LEAST_A_HARSH_MINUTE if harsh else LEAST_A_MINUTE
+    floors = (LEAST_A_HARSH_MINUTE if harsh else LEAST_A_MINUTE) | (LEAST_A_FULL_MINUTE if history.is_full else {})
     for name, least in (floors | (LEAST_A_MINUTE_IF_LONG if minutes >= LONG_MINUTES else {})).items():
         if found[name] < least * minutes:
             yield f"{name}: only {found[name]}, and {least * minutes:.0f} are needed"
@@ -255,7 +293,7 @@ def hard_enough(history: History) -> Iterator[str]:
     for name, least in (LEAST_IF_HARSH if harsh else LEAST).items():
         if found[name] < least:
             yield f"{name}: only {found[name]} of {least}"
-    for lane in set(lanes(harsh)) - set(map(_lane, history.faults)):
+    for lane in set(lanes(history.run["seconds"], harsh)) - set(map(_lane, history.faults)):
         # On real machines, whoever runs the check cuts the network and the power.
         if lane != "network":
             yield f"no fault of the lane {lane} struck"
@@ -274,6 +312,9 @@ def mostly_answered(history: History) -> Iterator[str]:
         ("statements on changing rows", undecided(history.account_stories)),
         ("dashboards and reads of masks or the history", [s for s in history.reports if s.error != "SNAPSHOT_GONE"]),
         ("queries that pause or are close to a limit", undecided(history.extreme_stories)),
+        ("reads of text", [story for story in history.text_stories if story.error != "SNAPSHOT_GONE"]),
+        ("exports", undecided(stories_of(history.places))),
+        ("statements beside automatic upkeep", undecided(stories_of(history.kept))),
     ):
         wanted = [
             story

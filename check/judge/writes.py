@@ -73,6 +73,25 @@ class Contents:
                 allowed = [commits[n].id for n in current]
                 yield f"{story.id} read {sorted(rows)}, which is not the table after any of {allowed}"
 
+    def exports_are_whole(self, place: Table) -> Iterator[str]:
+        """A place has the rows of one run of the one `UNLOAD` that is complete, and otherwise no public file."""
+        winners = [story for story in place.writes if story.outcome == "complete"]
+        if len(winners) > 1:
+            yield f"{[story.id for story in winners]} are all complete"
+        # One that was accepted after its client had left, and expired unseen, may have ended either way.
+        unseen = [s for s in place.writes if not s.outcome and any(request["code"] == 410 for request in s.requests)]
+        allowed = [[self._written(story, story.template.name.split()[1])] for story in winners or unseen]
+        for look in place.looks:
+            rows = list(map(tuple, look["rows"]))
+            if (rows or winners) and rows not in allowed:
+                yield f"it has {rows}, and not {allowed}"
+            elif look["success"] != bool(rows):
+                yield f"it has {'no rows, but' if look['success'] else 'rows, but no'} _SUCCESS"
+            elif look["last"] and look["strays"]:
+                yield f"{look['strays'][:3]} are still there"
+        if len(place.writes) == 1 and place.writes[0].error == "ALREADY_EXISTS":
+            yield f"{place.writes[0].id} was told that it is taken, though nobody else wrote to it"
+
     def names_change_once(self, table: Table) -> Iterator[str]:
         """One client ran these in turn, so each statement's effect and each answer follow from those before it.
 
