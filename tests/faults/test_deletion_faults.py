@@ -12,6 +12,7 @@ import pytest
 
 from harness import Client, Cluster, wait_until
 from harness.services.gateway import Answer, Gateway
+from harness.services.s3 import s3_client
 from harness.system.process import free_port
 from harness.workloads.lake import ALWAYS, Lake, lake_cluster
 from harness.workloads.shared_files import needed_files, on_disk
@@ -199,3 +200,29 @@ def test_a_successor_goes_on_with_an_expirys_check_where_its_predecessor_was_los
         assert client.wait_ended(query)["state"] == "complete"
         # A read that is held is hedged, so lists are counted and not requests.
         assert 10 <= len({read.path for read in reads}) <= 27
+
+
+def test_an_expirys_check_looks_into_many_folders_of_tables_at_a_time(new_cluster, s3):
+    """The gateway answers for none of the 32 folders before it has been asked about them all."""
+    folders, asked, has_all, in_vain = s3.new_url(), set(), threading.Event(), threading.Event()
+    bucket, (_, name, prefix, *_) = s3_client(s3.env), urlsplit(folders)
+    for n in range(32):
+        bucket.put_object(Bucket=name, Key=f"{prefix.strip('/')}/plain{n}/rows.csv", Body="n\n1\n")
+
+    def wait_for_the_others(request):
+        asked.add(re.search(r"plain\d+", request.path)[0])
+        if len(asked) < 32 and not has_all.wait(60):
+            in_vain.set()
+        has_all.set()
+        return request.forward()
+
+    with Gateway(s3.endpoint) as gateway:
+        catalogs = [f"w=warehouse:{s3.new_url()}", f"folder={folders}"]
+        env = s3.env | {"AWS_ENDPOINT_URL": gateway.url}
+        client = new_cluster(None, env=env, coordinator={"catalog": catalogs}).start(1, 1).client()
+        for sql in ("CREATE TABLE t AS SELECT 1 n", "DELETE FROM t"):
+            client.query(sql, catalog="w", schema="default")
+        gateway.on(r"^GET \S+plain\d+", wait_for_the_others, ALWAYS)
+        client.query(f"ALTER TABLE w.default.t {EXPIRE}")
+
+    assert len(asked) == 32 and not in_vain.is_set()

@@ -128,7 +128,8 @@ pub(super) struct Claims {
 struct ContainedTable {
     /// When its load began.
     loaded_at: Instant,
-    uuid: String,
+    /// `None` for a plain folder of files, which claims nothing.
+    uuid: Option<String>,
     folders: Vec<FileId>,
 }
 
@@ -154,7 +155,7 @@ impl Claims {
             && table.loaded_at > listed_at
             && !table.folders.iter().any(|it| it.overlaps(&known.folders))
         {
-            return Ok(Some(Claim { uuid: Some(table.uuid.clone()), ..claim }));
+            return Ok(Some(Claim { uuid: table.uuid.clone(), ..claim }));
         }
         let (mut last_version, loaded_at) = (None, Instant::now());
         for _ in 0..MOST_LOADS {
@@ -189,6 +190,7 @@ impl Claims {
         if known.folders.contains(&FileId::of(folder)) || folder.path.filename() == Some(LOST_AND_FOUND) {
             return Ok(None);
         }
+        let loaded_at = Instant::now();
         let common_prefixes = match self.storage.folders(folder).await {
             // It has just been removed, or has a name that no query could read.
             Err(error) if !matches!(error.code, ErrorCode::StoreUnavailable | ErrorCode::PermissionDenied) => {
@@ -198,11 +200,14 @@ impl Claims {
         };
         let children = ListResult { common_prefixes, objects: Vec::new(), extensions: Default::default() };
         match MetadataFiles::list(&self.storage, folder, &children).await {
-            Ok(files) => Ok(files.map(|it| IcebergTable {
-                metadata_location: it.current().to_string(),
-                metadata: None,
-                grant: None,
-            })),
+            Ok(Some(files)) => {
+                Ok(Some(IcebergTable { metadata_location: files.current().to_string(), metadata: None, grant: None }))
+            }
+            Ok(None) => {
+                let plain = ContainedTable { loaded_at, uuid: None, folders: Vec::new() };
+                self.latest_loads.insert(claim.table.clone(), Arc::new(plain));
+                Ok(None)
+            }
             Err(error) if error.code == ErrorCode::NotSupported => {
                 self.salvage(folder, known, claim).await.map(|()| None)
             }
@@ -282,7 +287,7 @@ impl Claims {
                 Err(cause) => Some(Doubt { written_ms, cause, missing: Vec::new() }),
             };
             if walk.is_contained && walk.missing.is_empty() && claim.doubt.is_none() {
-                let table = ContainedTable { loaded_at, uuid: table.uuid().to_owned(), folders: claim.folders.clone() };
+                let table = ContainedTable { loaded_at, uuid: claim.uuid.clone(), folders: claim.folders.clone() };
                 self.latest_loads.insert(claim.table.clone(), Arc::new(table));
             }
         }

@@ -25,7 +25,8 @@ use crate::TableName;
 use crate::aliases::Location;
 use crate::metastore::Metastore;
 
-const TABLES_AT_ONCE: usize = 8;
+/// A load is a few round trips and little work. This is half of the calls that a catalog is sure to be allowed at once.
+const TABLES_AT_ONCE: usize = 32;
 /// Of one catalog. A table that is renamed during one listing may be missing from it, so there are at least two.
 const MOST_LISTINGS: usize = 8;
 /// So many of them may be followed by a load of every table. In a busy catalog, every such pass would meet a drop.
