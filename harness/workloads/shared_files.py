@@ -5,6 +5,8 @@ from pathlib import Path
 
 from pyiceberg.table import Table
 
+from harness.system.files import matches
+
 
 def on_disk(url: str) -> Path:
     return Path(url.removeprefix("file:"))
@@ -34,4 +36,4 @@ def needed_files(tables: Iterable[Table]) -> set[Path]:
 
 def files_below(folder: Path) -> set[Path]:
     """The data files, manifests and manifest lists."""
-    return {file for file in folder.rglob("[!._]*") if file.suffix in (".parquet", ".avro")}
+    return {file for file in matches(folder, "**/[!._]*") if file.suffix in (".parquet", ".avro")}
