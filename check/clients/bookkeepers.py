@@ -7,6 +7,7 @@ import uuid
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from check import changes, queries
 from check.bucket import Bucket
@@ -33,7 +34,7 @@ class Bookkeepers(Authors):
     INSERTED_COLUMNS = ""
     LAYOUTS = changes.LAYOUTS
 
-    def __init__(self, *arguments):
+    def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._opened: list[str] = []
 
