@@ -17,7 +17,9 @@ Holdfast had never met a cloud, and its mocks knew only the happy path. Read aga
 - **A node waits to join, and does not exit, on a machine with a notice.** Exiting would also keep it out, but a supervisor would restart it in a loop, and back off just when the freeze or reboot is over.
 - **Maintenance counts from 5 minutes ahead.** Azure announces a freeze or reboot 15 minutes ahead. Draining then would idle the machine for a quarter of an hour to spare it 30 s.
 - **Nodes on one machine find Azure's rate by backing off.** Pods share no file or port to agree on it. A throttled node slows by a quarter, and speeds up by 0.5% for each answer.
-  In a model of an hour, five nodes are never throttled. Six are in 1% of their requests, eight in 3% and sixteen in 10%, and none goes more than 9 s without an answer.
+  In a model of an hour, five nodes are never throttled. Six are in 1% of their requests, eight in 2% and sixteen in 3%, and none goes more than 11 s without an answer.
+  Sixteen were at first throttled in 10%. Speeding up five times more slowly gave 8%, and less jitter starved single nodes. Slowing at every throttle, and not only at the first of a run, gave 8%.
+  With that, keeping the longest period without jitter for 120 answers gave 3%: the nodes settle into gaps of their own. The mean delay of a notice stayed at 2.5 s.
   The first try had no jitter, and five nodes shut out a sixth for good. Periods of whole seconds with rare jitter left one of sixteen unanswered for 40 s.
 - **A 400 is final unless its code is known to pass.** A list of lasting codes would hold a query for five minutes on each code that it lacks. A 400 without S3's own code may be a gateway's, and stays an outage.
 - **The region is followed in the transport**, by signing the request again. A client for each region would have needed a retry around every operation, streams included.

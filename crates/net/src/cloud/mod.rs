@@ -117,7 +117,8 @@ impl Watch {
                 has_warned = true;
                 self.send(News::EarlyWarning).await;
             }
-            sleep(pace.pause()).await;
+            let pause = pace.pause(&mut rand::rng());
+            sleep(pause).await;
         }
     }
 
