@@ -190,7 +190,7 @@ impl Scheduler {
         }
         let (admission, places) = (&self.admissions[Class::Adhoc as usize], self.shared.settings.max_running_adhoc);
         let stuck = || self.queries.values().filter(|it| it.offer_to_peers(&self.shared).is_some()).count();
-        if admission.running() >= places && stuck() * STUCK_PARTS >= places {
+        if admission.running() >= places && stuck() * STUCK_PARTS >= places.max(1) {
             self.offers_queue_until = self.shared.now + QUEUE_OFFERED_FOR;
         }
     }
