@@ -3,6 +3,7 @@
 import base64
 import json
 import shutil
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,6 +13,8 @@ from harness import Client, Cluster, paths, wait_until
 from harness.cluster import flags
 from harness.known_issues import happens
 from harness.services.etcd import Etcd, Member
+from harness.services.gateway import Gateway
+from harness.services.s3 import s3_env
 from harness.system.process import Process
 
 NOBODY_HAS_IT = "no member that has it is running"
@@ -181,6 +184,13 @@ def test_a_store_that_is_not_the_ledgers_lets_no_used_disk_pass(outage, s3, new_
 def test_a_disk_passes_before_the_first_coordinator_has_run(outage, s3):
     outage.wait_for_all_seconds = None
     assert outage.check(outage.current, ledger=outage.etcd.new_url(), store=s3.new_url()).wait() == 0
+
+
+def test_a_slow_store_does_not_use_up_the_wait_for_the_other_logs(outage, s3):
+    with Gateway(s3.endpoint) as store:
+        store.on("^GET .*sequences", lambda request: time.sleep(2) or request.forward(), float("inf"))
+        outage.cluster.env["coordinator"] = s3_env(store.url)
+        assert_waits(outage.check(outage.current, wait_for_all_seconds=2), "to compare its log")
 
 
 @pytest.mark.parametrize("third", ["comes back", "has left a note at an earlier start", "is dead"])

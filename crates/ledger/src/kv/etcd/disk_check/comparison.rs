@@ -9,6 +9,7 @@
 //! and a peer's counts only once it has been seen to change, or the peer runs.
 
 use std::cmp::Reverse;
+use std::time::Instant;
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -54,7 +55,7 @@ impl DiskCheck {
     }
 
     fn has_waited_for_all(&self) -> bool {
-        self.began.elapsed() >= self.wait_for_all
+        self.first_shown.is_some_and(|at| at.elapsed() >= self.wait_for_all)
     }
 
     /// Leaves a note of where this member's log ends. `None` if it has no log, or the store takes no note.
@@ -63,11 +64,12 @@ impl DiskCheck {
         let shown = self.shown.as_ref().filter(|(shown, _)| *shown == note).map(|(_, end)| *end);
         let end = if shown.is_some() { shown } else { self.read_disk(data_dir::end_of_log).await? };
         let Some(end) = end else { return Ok(None) };
-        let text = format!("{end}\n{:?}", self.began.elapsed());
+        let text = format!("{end}\n{:x}", rand::random::<u64>());
         let is_shown = within_time(self.store.put(&note, text.into())).await.is_ok();
         if shown.is_none() {
             self.first_notes.clear();
             self.shown = is_shown.then_some((note, end));
+            self.first_shown = self.first_shown.or(is_shown.then(Instant::now));
         }
         Ok(self.shown.as_ref().map(|(_, end)| *end))
     }

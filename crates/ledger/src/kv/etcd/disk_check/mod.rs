@@ -58,7 +58,8 @@ pub struct DiskCheck {
     store: Arc<dyn ObjectStore>,
     /// For the note of each slot whose holder was down at the last look, since when it has been down at every look.
     unused_since: HashMap<Path, Instant>,
-    began: Instant,
+    /// When it first showed its log. A store that was slow to answer must not use up the wait.
+    first_shown: Option<Instant>,
     /// How long it waits for the comparison of all members' logs.
     wait_for_all: Duration,
     /// The note in which this member has shown the end of its log.
@@ -91,7 +92,7 @@ impl DiskCheck {
             data_dir,
             store,
             unused_since: HashMap::new(),
-            began: Instant::now(),
+            first_shown: None,
             wait_for_all,
             shown: None,
             first_notes: HashMap::new(),
