@@ -108,6 +108,8 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Three known slow-downs, and what the fixes beside them cost](known-slow-downs.md)
 - [The redesigns on a quiet machine](redesigns-on-a-quiet-machine.md)
 - [The tuning on a quiet machine](tuning-on-a-quiet-machine.md)
+- [The release 0.4, timed](release-0.4-timed.md)
+- [The figures of 0.3](figures-of-0.3.md)
 - [The exchange on 2,500 workers](the-exchange-on-2500-workers.md)
 - [Where the speed-up went](speed-up.md)
 - [A backlog at etcd must not feed itself](ledger-overload.md)

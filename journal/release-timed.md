@@ -96,7 +96,7 @@ These are of `cb4ded69` alone. The planning had all 32 cores. The rest ran side 
 - The saved CPU after churn came out at 127%, which shows the noise of one short run.
 
 ## The races and tiles of `95387192`
-Three more rounds are in [performance.md](../docs/performance.md#time-and-cpu-on-one-machine). The host kept the new build's cores waiting for 167 s in the first, and for at most 9 s in the others.
+Three more rounds are in [the figures of 0.3](figures-of-0.3.md#time-and-cpu-on-one-machine). The host kept the new build's cores waiting for 167 s in the first, and for at most 9 s in the others.
 On a busy machine, TPC-H's CPU had seemed to be 0.54 to 0.60 of the peers'. On the quiet one it is 0.80 to 0.86 of each query's best peer's.
 
 ## Small files, and the tiles of the last build

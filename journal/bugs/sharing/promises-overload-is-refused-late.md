@@ -3,7 +3,7 @@ Kind: hang. State: fixed.
 
 **Found by** a benchmark of overload.
 
-**Showed.** At ten times the bearable rate, [up to 883 tiles](../../../docs/performance.md#overload) got neither a refusal nor a result in time (L7).
+**Showed.** At ten times the bearable rate, [up to 883 tiles](../../figures-of-0.3.md#overload) got neither a refusal nor a result in time (L7).
 With every process on the same four cores, 4,256 of 6,150 did.
 
 **Cause.** A coordinator refuses only once a call has waited 500 ms for etcd, or a lane has had a queue for 15 s. The second is promised: a burst within 15 s is never
