@@ -161,7 +161,7 @@ impl Monitor {
         let judge = |(&worker, findings)| {
             let (found, probe) = (fleet.health(worker).slow.unwrap_or_default(), round.probes.get(&worker).copied());
             let record = Record { found, lacks_cpu: fleet.lacks_cpu(worker), probe };
-            Some((worker, self.usual.judge(findings, fleet.info(worker)?.slots, record)?))
+            Some((worker, self.usual.judge(findings, fleet.info(worker)?.slots, round.compares_speed, record)?))
         };
         let slow: BTreeMap<_, _> = findings.iter().filter_map(judge).collect();
         let set_aside = &findings.keys().copied().filter(|&worker| fleet.sickness(worker).is_some()).collect();

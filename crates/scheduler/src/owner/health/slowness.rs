@@ -68,10 +68,14 @@ impl Usual {
     }
 
     /// If the worker is slow, returns why, and its speeds. Those that are not slow count as 1.
+    ///
+    /// Until a panel's links have been measured, a link is judged by its cores alone, which only calls for a comparison. A panel
+    /// of two cannot measure its links, so a round that `compares` with such a panel blames no link.
     pub fn judge(
         &self,
         findings: &Findings,
         slots: u32,
+        compares: bool,
         Record { found, lacks_cpu, probe }: Record,
     ) -> Option<(Sickness, Speed)> {
         let if_under = |threshold: f64, was_slow: bool, speed: f64| {
@@ -81,10 +85,11 @@ impl Usual {
         // A small machine may have a small link. A large one need not have a large link.
         let (slots, percent) = (f64::from(slots), findings.speed_percent.map_or(self.cpu_percent, f64::from));
         let due = |others: f64| (others * (slots / self.slots).min(1.0)).min(slots * ENOUGH_BYTES_PER_SLOT_S);
+        let rates = findings.link.filter(|_| !compares || self.bytes_per_s.is_finite());
         let link = |own: fn(LinkRates) -> u64, found: f64| {
             let alone = probe.map_or(0.0, |probe| own(probe) as f64 / due(self.spare_bytes_per_s));
             let speed = |link| (own(link) as f64 / due(self.bytes_per_s)).max(alone);
-            findings.link.map_or(1.0, |link| if_under(SLOW_LINK, found < 1.0, speed(link)))
+            rates.map_or(1.0, |link| if_under(SLOW_LINK, found < 1.0, speed(link)))
         };
         let slow_cpu = if self.cpu_percent < CROWDED_PERCENT && !lacks_cpu { SLOW_CPU_IF_CROWDED } else { SLOW_CPU };
         let speed = Speed {
@@ -131,7 +136,7 @@ mod tests {
         let mut usual = Usual::default();
         let links: Vec<_> = fleet.iter().filter_map(|(findings, _)| findings.link).collect();
         usual.update(fleet.iter().map(|(findings, slots)| (findings, *slots)), &links);
-        usual.judge(&fleet[0].0, fleet[0].1, record).map(|(sickness, _)| sickness.symptom)
+        usual.judge(&fleet[0].0, fleet[0].1, true, record).map(|(sickness, _)| sickness.symptom)
     }
 
     #[test]
