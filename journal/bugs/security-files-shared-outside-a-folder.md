@@ -11,7 +11,7 @@ Kind: hole. State: open.
 - The second table has over 100,000 files and no name mapping. `add_files` gives it one, so this takes a program that appends files through Iceberg's own API.
 - The second table has over 1,000 partitions in a Hive metastore, and one of them lies in the restricted table's folder.
 
-**Fix.** Not made. No catalog can be asked which tables have a file. An engine would have to read the manifests or partitions of every restricted table, and all of the second table's, before a query
+**Fix.** Not made, though it could be, at a cost to every query. No catalog can be asked which tables have a file. An engine would have to read the manifests or partitions of every restricted table, and all of the second table's, before a query
 of one day's rows. Nor would that keep the rows from that writer, who could as well copy the file, which no rule follows.
 
 **Workaround.** Give the second table its own rule.

@@ -11,6 +11,8 @@ A file without a header loses its first row if that has only words which do not 
 **Fix.** In part. The counts with which SQL shells end their output, such as `(2 rows)`, are refused like a row of totals. For the rest none is known that does not refuse sound files of text:
 `Bonn,west` above `Kiel,north` has the shape of `town,region` above it.
 
+**What is left** takes a folder whose columns are inferred, and a note or a missing header in a file whose columns are all text. No engine can do better without being told: the file is byte for byte that of a sound table.
+
 **Precaution.** Write files that can be checked: Parquet with page checksums and right statistics, Iceberg snapshots with totals, and CSV with a header and no notes.
 
 **Workaround.** Remove such lines, and give each file a header. Or declare the table, with `skip_header_line_count` and `skip_footer_line_count`.
