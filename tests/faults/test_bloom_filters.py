@@ -26,6 +26,8 @@ def run_with_a_loss(new_cluster, tpch_on_s3, services, proxy, tpch_oracle):
         cluster = new_cluster(tpch_on_s3, **services, **options).start(workers=1)
         client, (holder,) = cluster.client(), cluster.workers
         proxy.hold("/lineitem/")
+        # On a slow machine so much work comes to rest on volatile keys that they would be saved, and so not be lost.
+        proxy.set(full=True)
         query = client.submit(LINES.format(condition))["id"]
 
         def stage(label):
@@ -41,6 +43,7 @@ def run_with_a_loss(new_cluster, tpch_on_s3, services, proxy, tpch_oracle):
             "the survivor to have rows that passed the first filter",
         )
         holder.kill()
+        proxy.set()
         proxy.release()
 
         rows = client.result(query).rows

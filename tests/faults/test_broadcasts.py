@@ -50,9 +50,11 @@ def producer_and_relay(cluster: Cluster) -> tuple[Node, Node]:
     """Returns once the broadcast has begun to spread."""
 
     def find():
+        # In this order, since no worker's bytes show it to be the producer until the broadcast is made.
+        if not (relays := [it for it in cluster.workers if it.metric("relayed_bytes_total") > 500_000]):
+            return None
         producer = max(cluster.workers, key=lambda worker: worker.metric("stored_bytes_total"))
-        relays = (it for it in cluster.workers if it is not producer and it.metric("relayed_bytes_total") > 500_000)
-        return (relay := next(relays, None)) and (producer, relay)
+        return next(((producer, relay) for relay in relays if relay is not producer), None)
 
     return wait_until(find, "a worker to relay the broadcast")
 
