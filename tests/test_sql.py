@@ -120,9 +120,11 @@ def test_distinct_values_are_gathered_to_be_counted_only_in_many_groups(rest, ha
         "count(DISTINCT price), count(DISTINCT CAST(buyer AS VARCHAR)), count(*), "
         "count(DISTINCT price) FILTER (WHERE buyer < 9), count(DISTINCT DATE '2020-01-01' + nullif(items, 3))"
     )
-    sql = f"SELECT {counts} FROM sales {rest}"
-    oracle.check(sql, client.query(sql))
-    assert ("count_distinct" in str(client.query(f"EXPLAIN {sql}").rows)) == has_many_groups
+    # By themselves these go into a table of pairs, which a distinct sum beside them rules out.
+    for others, are_gathered in [("", False), (", sum(DISTINCT items)", has_many_groups)]:
+        sql = f"SELECT {counts}{others} FROM sales {rest}"
+        oracle.check(sql, client.query(sql))
+        assert ("count_distinct" in str(client.query(f"EXPLAIN {sql}").rows)) == are_gathered
 
 
 def test_a_join_in_one_task_finds_rows_that_hold_nulls(new_cluster, tmp_path):

@@ -1,7 +1,7 @@
 //! `count(DISTINCT ...)` for many groups at once.
 //!
-//! Unless the values are integers, DataFusion keeps an object for each group, which costs over ten microseconds a row.
-//! Ours keeps only a group's bytes.
+//! The quickest way is one table of the pairs of a group and a value, which workers use where they can. Elsewhere DataFusion
+//! keeps an object for each group, which costs over ten microseconds a row. The function here keeps only a group's bytes.
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
@@ -56,5 +56,20 @@ fn is_slow(counted: &DataType, aggregate: &Aggregate) -> bool {
         groups < MANY_GROUPS && Estimate::of(&aggregate.input).rows > groups * SMALL_GROUP_ROWS
     };
     // DataFusion keeps each row or array as an object of its own, which may hold on to its whole batch.
-    counted.is_nested() || (!counted.is_integer() && !aggregate.group_expr.is_empty() && !has_few_large_groups())
+    let has_objects = !counted.is_integer() && !aggregate.group_expr.is_empty() && !counts_pairs(counted, aggregate);
+    counted.is_nested() || (has_objects && !has_few_large_groups())
+}
+
+/// Whether workers are sure to take the table of pairs. `exec/aggregate/mod.rs` has their conditions.
+fn counts_pairs(counted: &DataType, aggregate: &Aggregate) -> bool {
+    let is_flat = |ty: &DataType| ty.is_primitive() || matches!(ty, DataType::Utf8View | DataType::Boolean);
+    let is_for_datafusion = |expr: &Expr| {
+        let Expr::AggregateFunction(call) = expr else { return Ok(false) };
+        let is_flat_value = |value: &Expr| value.get_type(aggregate.input.schema()).is_ok_and(|ty| is_flat(&ty));
+        let is_count = call.func.name() == "count" && matches!(&call.params.args[..], [value] if is_flat_value(value));
+        Ok(!call.params.order_by.is_empty() || (call.params.distinct && !is_count))
+    };
+    !counted.is_floating()
+        && aggregate.schema.fields().iter().all(|field| is_flat(field.data_type()))
+        && aggregate.aggr_expr.iter().all(|call| matches!(call.exists(is_for_datafusion), Ok(false)))
 }
