@@ -26,6 +26,9 @@ use crate::vector::append_set_bits;
 /// Small enough that the values which a filter works on stay in the processor's cache.
 const WINDOW_ROWS: usize = 8192;
 
+/// A task cannot yield while it tests a dictionary, so no more rows than these make a larger one worth that.
+const MOST_SERVED_ROWS: usize = 1 << 20;
+
 /// A dictionary, and which of its values pass, unless one makes the predicate fail.
 type Verdicts = (Weak<dyn Array>, Option<BooleanBuffer>);
 
@@ -79,7 +82,7 @@ impl Predicate {
         if self.passes_all(reader, column, &block) {
             return Ok(true);
         }
-        if block.domain_size().is_none_or(|size| size > rows / ROWS_PER_VALUE)
+        if block.domain_size().is_none_or(|size| size > rows_served(reader, column, &block, rows) / ROWS_PER_VALUE)
             || !Optimization::DictionaryFilter.fires()
         {
             return Ok(false);
@@ -135,5 +138,18 @@ impl Predicate {
             *selection = Selection::Only(kept);
         }
         Ok(())
+    }
+}
+
+/// How many rows the verdicts on a block's domain will serve, if `rows` of the block are left.
+///
+/// Those on a file's dictionary are kept for the whole row group. That is not counted for texts, of which a function may
+/// need many times the memory.
+fn rows_served(reader: &RowGroupReader, column: usize, block: &Block, rows: usize) -> usize {
+    match block {
+        Block::Coded(_, Meaning::Entry(values)) if values.data_type().is_primitive() && reader.is_whole(column) => {
+            reader.in_row_group(rows).min(MOST_SERVED_ROWS)
+        }
+        _ => rows,
     }
 }

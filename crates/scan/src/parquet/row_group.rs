@@ -248,6 +248,16 @@ impl RowGroupReader {
         (self.number * self.block_rows).min(self.rows)..((self.number + 1) * self.block_rows).min(self.rows)
     }
 
+    /// How many of the row group's rows are to be expected, by so many `rows` of the current block.
+    pub fn in_row_group(&self, rows: usize) -> usize {
+        rows * self.rows / self.current().len()
+    }
+
+    /// Whether the column's current block was decoded for all rows, and not only for those that were needed.
+    pub fn is_whole(&self, column: usize) -> bool {
+        !self.partial.contains(&column) && !matches!(self.columns[column], Some(Stored::Pages(_)))
+    }
+
     /// Gives the columns that another core may decompress, for as long as this reader needs them.
     pub fn share_pages(&mut self) -> Vec<Weak<PagesAhead>> {
         let share = |stored: &mut Stored| match stored {
@@ -336,12 +346,12 @@ impl RowGroupReader {
 
     /// Like [`Self::batch`], but with [encoded columns](holdfast_columns). So many rows of the block are `selected` in all.
     pub fn encoded_batch(&mut self, columns: &[usize], rows: &Rows, selected: usize) -> Result<RecordBatch> {
-        let most_values = selected * self.rows / self.current().len() / ROWS_PER_SHARED_VALUE;
+        let most_values = self.in_row_group(selected) / ROWS_PER_SHARED_VALUE;
         let array = |&column: &usize| {
             let block = self.block(column, rows)?;
             if let Block::Coded(codes, Meaning::Entry(stored)) = &*block
                 && stored.len() <= most_values
-                && !self.partial.contains(&column)
+                && self.is_whole(column)
                 && let Some(values) = self.dictionary(column, stored)
             {
                 Optimization::EncodedColumns.record(1);
