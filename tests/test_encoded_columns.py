@@ -97,6 +97,26 @@ def client(tmp_path_factory, tables):
         ("encoded_columns", "SELECT day, sum(CAST(size AS int)) FILTER (WHERE size <> 'n/a') FROM sales GROUP BY 1"),
         ("encoded_columns", f"SELECT size, sum(CASE WHEN id > 9 THEN 60 % floors END) FROM {JOINED} GROUP BY 1"),
         ("narrow_arithmetic", f"SELECT size, sum(price * parts - 0.125), max(price + rate) FROM {JOINED} GROUP BY 1"),
+        (
+            "choice_by_masks",
+            "SELECT CASE WHEN price * parts < 10 THEN 'a cheap one, in a long text' WHEN price IS NULL THEN NULL "
+            "WHEN price * 2 >= parts * 40 AND parts IN (1, 2) THEN 'dear' WHEN parts + shop_id > 200 THEN 'far' END, "
+            "count(*) FROM sales GROUP BY 1",
+        ),
+        (
+            "choice_by_masks",
+            "SELECT size, sum(CASE WHEN colour LIKE '%1' THEN price END), sum(if(price > parts, NULL, price * parts)), "
+            "avg(CASE WHEN price <> rate OR floors = 1 THEN price - rate WHEN id > 9999 THEN 0 ELSE rate END), "
+            "sum(CASE WHEN price <= rate THEN 1 ELSE 0 END), min(CASE WHEN price = rate THEN id ELSE -7 END), "
+            f"max(if(id > 9, if(price > rate, 'a', 'b'), 'c')), sum(parts * coalesce(price, rate)) FROM {JOINED} "
+            "WHERE price * 3 > rate OR price IS NULL GROUP BY 1",
+        ),
+        # The second condition overflows for the rows that the first one takes.
+        (
+            "encoded_columns",
+            "SELECT CASE WHEN parts > 1 THEN 'many' WHEN parts * 2000000000 > id THEN 'one' ELSE 'none' END, count(*) "
+            "FROM sales GROUP BY 1",
+        ),
         # In a few batches the products pass 64 bits.
         (
             "narrow_arithmetic",
@@ -124,6 +144,7 @@ def test_a_function_that_can_make_huge_values_is_left_to_the_rows(client):
     ("sql", "message"),
     [
         ("SELECT CAST(size AS int), count(*) FROM sales WHERE id > 200000 GROUP BY 1", "n/a"),
+        ("SELECT if(id < 0, 0, if(parts * 2000000000 > id, 1, 2)), count(*) FROM sales GROUP BY 1", "out of range"),
         ("SELECT parts, sum(huge * huge * price) FROM sales GROUP BY 1", "out of range"),
     ],
 )

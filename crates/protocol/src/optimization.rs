@@ -93,6 +93,7 @@ optimizations! {
     PartialAggregateFlush = "partial_aggregate_flush",
     PartialAggregateBypass = "partial_aggregate_bypass",
     SortInPieces = "sort_in_pieces",
+    ChoiceByMasks = "choice_by_masks",
 
     // In a scan.
     SummaryRows = "summary_rows",

@@ -8,7 +8,7 @@
 //!           \------ a part ----------/
 //! ```
 //!
-//! What is left is computed for each row, by DataFusion on plain columns, unless it is [`Narrow`] arithmetic.
+//! What is left is computed for each row, by DataFusion on plain columns, unless it can be [`Narrow`].
 //!
 //! A dictionary has values that no row has, or only rows that a `CASE` keeps from the part. So a part that fails is no
 //! error. The batch is then evaluated without parts, and only that can fail the query.
@@ -90,7 +90,7 @@ enum Rest {
 }
 
 /// An expression over a batch of only the `columns` that it reads, so that no others need values.
-struct Compact {
+pub struct Compact {
     expr: Expr,
     columns: Vec<usize>,
 }
@@ -206,7 +206,7 @@ impl Part {
 }
 
 impl Compact {
-    fn new(expr: &Expr) -> Result<Self> {
+    pub fn new(expr: &Expr) -> Result<Self> {
         let columns = columns_of(expr);
         let renumber = |node: Expr| {
             let position = node.downcast_ref::<Column>().and_then(|it| columns.binary_search(&it.index()).ok());
@@ -250,22 +250,23 @@ impl Values<'_> {
 
     /// The same, but only the rows that are `wanted` can make it fail. The others may get any value.
     pub fn of_rows(&mut self, expr: usize, wanted: Option<&BooleanArray>) -> Result<ArrayRef> {
-        let rows = self.batch.num_rows();
-        let evaluate = |expr: &Expr, batch: &RecordBatch| match wanted {
-            Some(wanted) if !expr.is::<Column>() && !expr.is::<Literal>() => expr.evaluate_selection(batch, wanted),
-            _ => expr.evaluate(batch),
-        };
         match self.rewritten.map(|exprs| &exprs[expr]) {
-            None => evaluate(&self.exprs[expr], self.batch)?.into_array(rows),
+            None => evaluate(&self.exprs[expr], self.batch, wanted),
             Some(Rest::Column(column)) => Ok(Arc::clone(&self.columns[*column])),
             Some(Rest::Computed(compact, narrow)) => {
-                if let Some(results) = narrow.as_ref().and_then(|it| it.evaluate(&mut |it| self.flat(it).ok(), rows)) {
-                    return Ok(results);
-                }
-                let operands = compact.columns.iter().map(|column| self.plain(*column)).try_collect()?;
-                evaluate(&compact.expr, &encoded_batch(operands, rows)?)?.into_array(rows)
+                narrow.as_ref().and_then(|it| it.evaluate(self)).map_or_else(|| self.by_rows(compact, wanted), Ok)
             }
         }
+    }
+
+    pub(super) fn rows(&self) -> usize {
+        self.batch.num_rows()
+    }
+
+    /// Has DataFusion compute it, on plain columns.
+    pub(super) fn by_rows(&mut self, compact: &Compact, wanted: Option<&BooleanArray>) -> Result<ArrayRef> {
+        let operands = compact.columns.iter().map(|column| self.plain(*column)).try_collect()?;
+        evaluate(&compact.expr, &encoded_batch(operands, self.rows())?, wanted)
     }
 
     /// Makes the values of what [`Self::of`] gave, but only once for each of the batch's columns.
@@ -273,11 +274,12 @@ impl Values<'_> {
         let is_coded = matches!(result.data_type(), DataType::Dictionary(..));
         match self.columns.iter().position(|column| is_coded && Arc::ptr_eq(column, &result)) {
             Some(column) => self.flat(column),
-            None => Ok(result),
+            None => Ok(flat(&result)?),
         }
     }
 
-    fn flat(&mut self, column: usize) -> Result<ArrayRef> {
+    /// The column with this number, with a value for each row.
+    pub(super) fn flat(&mut self, column: usize) -> Result<ArrayRef> {
         Ok(Arc::clone(match &mut self.flat[column] {
             Some(made) => made,
             empty => empty.insert(flat(&self.columns[column])?),
@@ -290,6 +292,14 @@ impl Values<'_> {
             empty => empty.insert(plain(self.flat[column].as_ref().unwrap_or(&self.columns[column]))?),
         }))
     }
+}
+
+fn evaluate(expr: &Expr, batch: &RecordBatch, wanted: Option<&BooleanArray>) -> Result<ArrayRef> {
+    let results = match wanted {
+        Some(wanted) if !expr.is::<Column>() && !expr.is::<Literal>() => expr.evaluate_selection(batch, wanted),
+        _ => expr.evaluate(batch),
+    };
+    results?.into_array(batch.num_rows())
 }
 
 /// Cuts the dictionaries into the runs that are evaluated at once. `None` if one value is too large for a run.
@@ -313,7 +323,7 @@ fn runs_of_values(operands: &[Coded]) -> Option<Vec<Range<usize>>> {
 
 /// A function whose result can be far larger than its arguments, as that of `repeat` is, could use up the task's memory for
 /// a value that no row has. The planner leaves those to the rows too, even for a constant.
-fn can_run_for_any_value(expr: &Expr) -> bool {
+pub fn can_run_for_any_value(expr: &Expr) -> bool {
     let is_left_to_rows = |node: &Expr| {
         Ok(node.downcast_ref::<ScalarFunctionExpr>().is_some_and(|call| !call.fun().inner().should_evaluate_const(&[])))
     };

@@ -4,6 +4,7 @@
 //! [`execute`] here instead. Scans, probes, projections, filters and unions then hand on codes and narrow numbers, and ask
 //! the same of their inputs. Any other operator ends the chain, and so never meets an encoded column.
 
+mod choice;
 mod expressions;
 mod hashing;
 mod narrow;
