@@ -69,8 +69,10 @@ impl<const CHOICE: u8> Pick<CHOICE> {
 
     fn offer(&mut self, rank: &[u8], value: &[u8]) {
         let wins = |held: &Candidate| match CHOICE {
-            LAST => *rank >= *held.rank,
             GREATEST_BITS => *value > *held.value,
+            // No row has a rank. To compare empty slices is slow, since glibc then loads from an address that is not mapped.
+            _ if rank.is_empty() && held.rank.is_empty() => CHOICE == LAST,
+            LAST => *rank >= *held.rank,
             _ => *rank < *held.rank,
         };
         if self.0.as_ref().is_none_or(wins) {
