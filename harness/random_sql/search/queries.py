@@ -234,7 +234,11 @@ class _Shapes(Expressions):
                 keys, others = named(columns, "status"), []
                 counts = [f"CASE WHEN s.store = '{name}' THEN {value} END" for name in stores]
             case _:
-                keys, counts, others = named(columns, "cost"), ["s.status", "s.store", "s.weight"], [self.measure(columns)]
+                keys, counts, others = (
+                    named(columns, "cost"),
+                    ["s.status", "s.store", "s.weight"],
+                    [self.measure(columns)],
+                )
         measures = [Column(f"count(DISTINCT {value})", NUMBERS) for value in counts] + others
         return self.grouped_by(keys, measures, source, are_few=False)
 
