@@ -114,8 +114,8 @@ def client(tmp_path_factory, tables):
         # The second condition overflows for the rows that the first one takes.
         (
             "encoded_columns",
-            "SELECT CASE WHEN parts > 1 THEN 'many' WHEN parts * 2000000000 > id THEN 'one' ELSE 'none' END, count(*) "
-            "FROM sales GROUP BY 1",
+            "SELECT CASE WHEN parts > 1 THEN 'many' WHEN parts * 2000000000 > id THEN 'one' ELSE 'none' END, "
+            "size, count(*) FROM sales GROUP BY 1, 2",
         ),
         # In a few batches the products pass 64 bits.
         (
