@@ -105,7 +105,8 @@ def client(tmp_path_factory, tables):
         ),
         (
             "choice_by_masks",
-            "SELECT size, sum(CASE WHEN s.colour LIKE '%1' THEN price END), sum(if(price > parts, NULL, price * parts)), "
+            "SELECT size, sum(CASE WHEN s.colour LIKE '%1' THEN price END), "
+            "sum(if(price > parts, NULL, price * parts)), "
             "avg(CASE WHEN price <> rate OR floors = 1 THEN price - rate WHEN id > 9999 THEN 0 ELSE rate END), "
             "sum(CASE WHEN price <= rate THEN 1 ELSE 0 END), min(CASE WHEN price = rate THEN id ELSE -7 END), "
             f"max(if(id > 9, if(price > rate, 'a', 'b'), 'c')), sum(parts * coalesce(price, rate)) FROM {JOINED} "
