@@ -169,6 +169,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Values are made last](encoded-columns.md)
 - [Sorts in pieces, labels last, and a probe that spun](operators-by-profile.md)
 - [What was left outside the joins and groupings](functions-by-batch.md)
+- [Distinct counts by pairs, CASE by masks, and four slow-downs that did not show](pairs-and-masks.md)
 - [Hash tables of cache-line buckets](hash-buckets.md)
 - [Idle cores, and why row groups are not cut](idle-cores.md)
 - [Recovery, the ledger, planning on workers, the scan and `MERGE`, timed together](redesigns-timed.md)
