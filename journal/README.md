@@ -121,6 +121,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [A worker's requests to one peer are not joined](joined-requests.md)
 - [The largest query, on real machines](largest-query.md)
 - [A rehearsal of the largest query](rehearsal.md)
+- [The largest query, at its size](the-largest-query-at-its-size.md)
 - [What limits tiles: a long run, overload, many appends and more coordinators](tiles-limits.md)
 
 ## Speed

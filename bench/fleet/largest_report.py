@@ -111,10 +111,10 @@ def _seconds(run: Line) -> float:
 
 def _baseline(calm: Line, run: Line) -> float:
     """A calm run's time for each scan and for the rest of each round, times the run's scans and rounds."""
-    stages = calm["stages"]
     if len(calm["scans"]) > 1:
         return _seconds(calm) * sum(run["scans"]) / sum(calm["scans"])
-    scanning = max(stage["finished_ms"] or 0 for stage in stages if stage["label"].startswith("scan")) / 1000
+    scans = [stage for stage in calm["stages"] if "big_lineitem" in stage["label"]]
+    scanning = (max(it["finished_ms"] for it in scans) - min(it["started_ms"] for it in scans)) / 1000
     return scanning * sum(run["scans"]) / sum(calm["scans"]) + (_seconds(calm) - scanning) * len(run["scans"])
 
 
