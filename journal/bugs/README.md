@@ -14,10 +14,10 @@ Each bug has an entry: how it showed, its cause, its fix and its test. The open 
 
 ## Fixed bugs
 - [SQL and its execution](sql/README.md): 117
-- [Reading tables](tables/README.md): 107
+- [Reading tables](tables/README.md): 108
 - [Writing tables](writes/README.md): 216
-- [Scheduling and recovery](recovery/README.md): 109
+- [Scheduling and recovery](recovery/README.md): 112
 - [The ledger, the store and running a cluster](cluster/README.md): 47
-- [Limits and sharing a fleet](sharing/README.md): 30
-- [Security](security/README.md): 130
+- [Limits and sharing a fleet](sharing/README.md): 31
+- [Security](security/README.md): 131
 - [Clients and the console](clients/README.md): 58

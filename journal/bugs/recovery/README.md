@@ -89,6 +89,8 @@
 - [One request that timed out cost a saved output, if its reader had many others to fetch](faults-one-timeout-costs-a-saved-output.md)
 - [A query on an overwritten object took a minute to fail while nodes kept being lost](faults-overwritten-object-fails-late.md)
 - [A task that panics got three tries from each of its query's owners](faults-panics-are-counted-by-each-owner.md)
+- [A partial result kept only one copy if one of its workers vanished just after another had joined](faults-partial-result-keeps-one-copy.md)
+- [Where every worker was short of CPU time, probes of their speed took much of what was left](faults-probes-spin-on-a-crowded-fleet.md)
 - [A query that its owner still runs fails because a peer has no room for it](faults-query-of-a-leaving-owner-fails-for-lack-of-room.md)
 - [Queries that are queued at a coordinator which has lost the store can wait for minutes, though another coordinator could run them](faults-queue-stays-with-a-cut-off-owner.md)
 - [A task can be run again though its output still exists, mostly under heavy drains, which costs time](faults-rare-needless-reruns.md)
@@ -112,6 +114,7 @@
 - [A query that fitted the disk failed with `DISK_FULL` beside a result that nobody read](faults-unread-result-keeps-the-disk.md)
 - [A query that waits five minutes for a core fails with `NO_PROGRESS` if it loses a worker before and after](faults-wait-for-a-core-counts-as-a-stall.md)
 - [In a fleet of two, a worker that was well again stayed set aside if the other had a thin link](faults-well-worker-stays-set-aside.md)
+- [In a fleet of three, a worker that was set aside could stay so for good after it was well](faults-worker-of-three-stays-aside.md)
 - [Four ways to starve a query, or to run a task needlessly](known-17-failing-seeds.md)
 - [A task that had run out of memory waited for a place for as long as its worker was crowded](known-hungry-task-starves.md)
 - [A query failed with `OUTPUT_LOST` though a live worker had the output](known-output-lost-beside-its-holder.md)

@@ -129,6 +129,7 @@
 - [Audit lines, expiry and the removal of files waited behind the deletion of every expired page](promises-28-audit-waits-behind-the-sweep.md)
 - [With `AWS_SKIP_SIGNATURE`, the collector asked the cloud's metadata service for credentials](promises-29-unsigned-store-asks-for-credentials.md)
 - [A write that a Trino client cancels just as it starts could have two lines in the audit log](promises-cancelled-write-has-two-lines.md)
+- [A query that made shared partial results could pass its time limit, if other viewers' rows met one much repeated key of a joined table](reuse-shared-join-meets-a-repeated-key.md)
 - [A user with no rights filled the store with writes that never started](security-17-held-writes-fill-store.md)
 - [A type of over 16 levels gives `INTERNAL`, or a view that cannot be read](security-24-deep-types.md)
 - [An admin could not explain a user's view over a view with columns hidden from that user](security-admin-cannot-explain.md)

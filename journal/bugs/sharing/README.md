@@ -14,6 +14,7 @@
 - [Raising `queries_at_once` stopped a waiting query for as long as its group stayed busy](promises-raised-limit-starves-queued.md)
 
 ## Other promises
+- [After a takeover, a query's bill could count the work of a running task twice](faults-takeover-bills-twice.md)
 - [One worker's absurd CPU clock failed queries for good, and filled their bills](known-06-absurd-cpu-time.md)
 - [Each takeover gave a query its whole `query_max_execution_time` again](known-13-takeover-resets-execution-time.md)
 - [A query that only reads could get 503, then 429 from another coordinator, and run all the same](known-read-refused-after-503.md)

@@ -87,6 +87,7 @@
 - [Seven kinds of folder that DuckDB reads were refused](tables-22-readable-folders.md)
 - [A folder that one Spark job had written gave `SNAPSHOT_GONE` for good, if an attempt had left a file behind](tables-attempt-outlives-its-job.md)
 - [After a `chmod` or a backup by hard links, queries of an Iceberg table on a disk failed with `SNAPSHOT_GONE`](tables-chmod-fails-later-queries.md)
+- [A sound CSV file was refused if its last value was `(2 rowers)`, or its only column began with `+1.5`](tables-csv-values-taken-for-notes.md)
 - [A table of version 3 failed with `CORRUPT_FILE` once DuckDB had deleted twice from one file](tables-duckdb-counts-replaced-vectors.md)
 - [A table of version 3 from which DuckDB had deleted twice failed with `CORRUPT_FILE` once it had some 70 manifests](tables-duckdbs-long-lists.md)
 - [Far-apart `integer`s that DuckDB wrote with `PARQUET_VERSION v2` give `CORRUPT_FILE`](tables-duckdbs-wide-deltas.md)
