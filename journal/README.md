@@ -281,10 +281,11 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 | pulse, beat; survey; roster | heartbeat; failure detector; membership |
 | in hand, grip; shun; seat | per-query lock, guard; avoid a silent peer; supervisor |
 
-Entries also use these words, each of which belongs to one mechanism.
+Entries also use these words, most of which belong to one mechanism.
 
 | word | meaning |
 |---|---|
+| the customer | The assumed workload for which Holdfast is designed: [2,500 workers and their queries](../docs/scale.md). It is no real user. |
 | metastore, grant | Whatever knows a catalog's tables and where they are; and the name under which it vends one table's credentials. |
 | read | A task's part of an earlier stage: some producers by some partitions. |
 | scope | What an attempt's steps run in, so that they can be stopped wherever they are, and their memory counted. |
