@@ -34,3 +34,21 @@ the workers were suspected, and so supply the wasted work that the test ends by 
 
 The freeze is gone. Each loss now strikes a coordinator that is seen to own a running query, where it struck the oldest one. The load, the twelve losses and the assertions are those of the old test.
 In one run of the file, 18 of 19 losses led to a takeover. A reviewer found this second mend as strict.
+
+## Races that whole runs met
+Each cause was shown by making the old test fail on purpose, unless the row says otherwise.
+
+| test | cause | mend |
+|---|---|---|
+| A burst is not refused (`test_sharing.py`) | It took a query's cost from the cheapest of three runs, and the worker to have a whole core. With one busy neighbour the first refusal came, rightly, at query 259 and not after 500. | The burst lasts until it is refused. The wait that it is told must be the burst's limit, and must agree with the measured work and pace. |
+| A cancel wins before the commit (`test_write_faults.py`) | The collector's record of an earlier, failed write sprang the trap | The trap looks for the query's id |
+| Views share one budget (`test_planning_limits.py`) | Each view takes 2 s to plan, and 12 s at a load of 190. The deadline is 30 s of wall time. A neighbouring test failed with that message. | The coordinator gets its core |
+| No reader starts over (`test_cascade.py`) | The readers of a starved worker are rightly raced | The workers get their cores |
+| A lost broadcast (`test_broadcasts.py`) | It chose the producer before there was one, and killed a bystander. The log of a failed run shows that. | It finds a relay first |
+| A filter of volatile keys (`test_bloom_filters.py`) | After 5 s the keys are saved, so that nothing is rolled back | The store refuses writes until the loss |
+| Logs are compared (`test_old_disks.py`) | The engine's: a slow first look used up `--wait-for-all-seconds`, so no logs were compared | The wait begins when the member has shown its log |
+| Queues that tests fill (read, not shown) | The engine's: with `--max-running-adhoc 0` a queue was always offered to peers | Only if a query is stuck |
+
+The first guess for the broadcast was the filter's cause. Keeping it from being saved changed nothing.
+Two exact counts of requests now allow for the hedges that the node reports, and `Path.glob` passes over a folder that has just been removed.
+At loads of 500 to 600 on 22 cores, tests that wait for a number of queries run out of time while the queries go on ending. Those were left as they are.
