@@ -4,6 +4,7 @@
 //! whatever is short: cores, memory or the store. An outage shows nothing, and leaves every estimate as it was.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::Settings;
 
@@ -157,6 +158,13 @@ impl Capacity {
         }
     }
 
+    /// What is likely of a wait that was calculated at today's rate. A slowdown may be the start of an outage, which ends
+    /// all at once. So it is expected to last as long again as it has, and at least `least`.
+    pub fn likely_wait(&self, wait: Duration, least: Duration) -> Duration {
+        let at_full_speed = wait.mul_f64((1.0 - self.shortfall).clamp(0.0, 1.0));
+        wait.min(at_full_speed + Duration::from_secs(self.saturated_s.into()).max(least))
+    }
+
     /// It follows a queue within seconds, and the load within half a minute.
     pub fn wanted_cores(&self, settings: &Settings) -> f64 {
         let Sample { slots, urgent, foreseen, store_is_limit, .. } = self.latest;
@@ -204,6 +212,19 @@ mod tests {
         assert!(capacity.is_recovering());
         capacity.note_slots(4);
         assert_eq!((capacity.is_recovering(), capacity.expected_rate(&settings)), (false, 4.0));
+    }
+
+    #[test]
+    fn a_slowdown_is_expected_to_last_as_long_as_it_has() {
+        let wait_after = |served: f64, seconds: usize| {
+            let (mut capacity, sample) = (Capacity::default(), Sample { attempts: 80, served, ..steady() });
+            (0..seconds).for_each(|_| capacity.observe(sample, &Settings::default()));
+            let wait = Duration::from_secs_f64(sample.backlog / capacity.rate());
+            capacity.likely_wait(wait, Duration::from_secs(30)).as_secs_f64().round()
+        };
+        // The backlog is a minute's work at full speed, and 20 minutes' at a twentieth of it.
+        assert_eq!([wait_after(40.0, 20), wait_after(2.0, 20), wait_after(2.0, 200)], [60.0, 90.0, 260.0]);
+        assert_eq!(wait_after(20.0, 200), 120.0);
     }
 
     fn steady() -> Sample {

@@ -256,8 +256,10 @@ impl Pressure {
         let named_us: u64 = users.values().map(|&us| us.min(own_us)).sum();
         let others = self.sum(lane, |it| it.others_us.min(it.other_users.saturating_mul(own_us)));
         let wait = self.time_for(lane, named_us as f64 / 1e6 + others, settings);
+        let until_room = || wait - settings.longest_wait[lane as usize];
+        let burst = Duration::from_secs(LONGEST_BURST_S.into());
         (wait > self.limit(lane, settings))
-            .then(|| (wait - settings.longest_wait[lane as usize]).min(LONGEST_RETRY_AFTER))
+            .then(|| self.capacity.likely_wait(until_room(), burst).min(LONGEST_RETRY_AFTER))
     }
 
     /// The work that came in the last second.
