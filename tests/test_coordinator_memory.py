@@ -11,6 +11,7 @@ import pytest
 
 from bench import huge_table
 from harness import Cluster, wait_until
+from harness.cluster.illness import ahead_of_other_programs
 from harness.known_issues import Submission, happens, outcome
 from harness.tables.footers import BINARY, I32, File
 
@@ -268,7 +269,9 @@ def test_what_is_read_from_a_disk_counts_against_its_plan(make, new_cluster, tab
 
 def test_the_notes_of_many_wide_tables_are_swept_a_few_at_a_time(new_cluster, tmp_path, small_machines):
     settings = {"catalog": f"w=warehouse:{tmp_path}/warehouse", "sweep_seconds": 3600}
-    cluster = new_cluster(None, coordinator=settings).start(1, 0)
+    # Each table takes seconds to plan, and planning's deadline is on the wall clock.
+    with ahead_of_other_programs():
+        cluster = new_cluster(None, coordinator=settings).start(1, 0)
     column = f"c{'x' * 450} row({','.join(f'f{n} int' for n in range(15_000))})"
     for n in range(32):
         cluster.client().query(f"CREATE TABLE w.default.t{n} ({column})")
