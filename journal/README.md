@@ -225,6 +225,7 @@ The project was written by AI models. So were its tests and reviews: a tester, r
 - [Suspected wrong values, and what became of each](suspected-wrong-values.md)
 - [Tightening the independent check](tighter-check.md)
 - [The release's checks of 0.4](release-checks-0.4.md)
+- [The hour-long and harsh checks of 0.4](long-checks-of-0.4.md)
 - [A soak, and what grew in it](soak.md)
 - [Hedging requests to the store](hedged-requests.md)
 - [Seams for formats](seams-for-formats.md)
