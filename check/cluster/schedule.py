@@ -132,6 +132,7 @@ LANES = BASIC_LANES | {
 
 # The short form has neither of these lanes. An outage outlasts the 20 s for which a submission is tried.
 OUTAGES = "outages"
+ETCD_OUTAGE = "all engines from etcd: cut"
 FULL_LANES = LANES | {
     "slowness": (tuple(Kind("worker", action, 15, 30) for action in (*POOR_LINKS, "throttle")), 20, 40),
     OUTAGES: ((Kind("all engines from etcd", "cut", 25, 30), Kind("store", "down", 25, 30)), 220, 320),

@@ -130,6 +130,7 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         ("cancels", "cancelled by nobody", _cancel_unasked),
         ("expires_on_time", "an early 410", lambda _, s: s.requests[0].update(code=410, t1=s.submitted_at)),
         ("expires_on_time", "a 410 counted from the submission", _expire_after_a_long_run),
+        ("expires_on_time", "a query that never expires", lambda _, s: _repeat(s, s.ending, op="status", t0=1e12)),
         ("private", "a stranger's read", lambda _, s: s.intrusions.append(s.answered("page")[0])),
         ("pages_never_change", "a changed page", lambda _, s: _repeat(s, s.answered("page")[0], body=s.pages[1])),
         ("pages_are_numbered", "an early last page", lambda _, s: s.pages[0].update(last=True)),

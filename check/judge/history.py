@@ -7,13 +7,15 @@ from urllib.parse import urlsplit
 
 from check import changes, extremes, journal, queries, statements, texts
 from check.clients.client import NO_ANSWER
-from check.cluster.schedule import SIEGE
+from check.cluster.schedule import ETCD_OUTAGE, SIEGE
 from check.judge.unknown import Causes
 from check.plan import ADMIN, is_full
 from check.record import EVENTS_FILE, Pages
 
 FINAL = ("complete", "failed", "cancelled")
 NEVER = float("inf")
+# A submission by Trino's protocol that meets overload is tried for so long, and then refused.
+OVERLOAD_SECONDS = 20
 TEMPLATES = queries.BY_NAME | statements.BY_NAME | extremes.BY_NAME | changes.OF_ACCOUNTS | changes.OF_REPORTS
 TEMPLATES |= texts.BY_NAME
 
@@ -33,6 +35,8 @@ class Story:
     may_be_orphaned: bool = False
     # Of a `remove_orphan_files`: when the oldest orphan that it left had been put there.
     left_an_orphan_of: float = NEVER
+    # When each long outage of etcd began and ended. The ledger's clock stands still in those.
+    outages: list[tuple[float, float]] = field(default_factory=list)
     audit_lines: list[dict] = field(default_factory=list)
     history_rows: list[dict] = field(default_factory=list)
 
@@ -84,7 +88,12 @@ class Story:
             return True
         first = [request["body"] for request in self.answered("trino next") if request["step"] == 1]
         errors = {body.get("error", {}).get("errorName") for body in first}
+        if errors == {"QUERY_QUEUE_FULL"} and self._was_tried_for(OVERLOAD_SECONDS):
+            return True
         return "error" in start or (self.template.name == "bad_sql" and errors == {"COLUMN_NOT_FOUND"})
+
+    def _was_tried_for(self, seconds: float) -> bool:
+        return all(request["t1"] - request["t0"] >= seconds for request in self.answered("trino start"))
 
     @property
     def ending(self) -> dict | None:
@@ -310,8 +319,10 @@ def load(out: Path) -> History:
         if event["event"] == "refusal" and (story := by_any_id.get(event["query"])):
             story.turned_away = True
     causes = Causes(incidents, [path.stem.removeprefix("faults-") for path in out.glob("faults-engine*.jsonl")])
+    outages = list({e["id"]: (e["t0"], e["t1"]) for e in incidents if e.get("kind") == ETCD_OUTAGE}.values())
     for story in stories.values():
         story.find_causes(causes)
+        story.outages = outages
     for event in events["orphan"]:
         by_any_id[event["query"]].left_an_orphan_of = event["put_at"]
     plain, extreme, tables = [], [], {found["table"]: Table(found["table"], [], found) for found in events["table"]}

@@ -82,6 +82,9 @@ def expires_on_time(story: Story) -> Iterator[str]:
     live_at = [request["t0"] for request in story.statuses if request["body"]["state"] not in FINAL]
     earliest = max(live_at, default=story.submitted_at) + RETENTION_SECONDS
     latest = story.ending["t1"] + RETENTION_SECONDS + EXPIRY_SLACK_SECONDS if story.ending else NEVER
+    for began, ended in sorted(story.outages):
+        if began < latest:
+            latest += max(0, ended - max(began, story.ended_by))
     for request in story.requests:
         if request["code"] == 410 and request["t1"] < earliest:
             yield f"it expired {earliest - request['t1']:.0f} s early"
