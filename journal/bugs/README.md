@@ -15,7 +15,7 @@ Each bug has an entry: how it showed, its cause, its fix and its test. The open 
 ## Fixed bugs
 - [SQL and its execution](sql/README.md): 117
 - [Reading tables](tables/README.md): 108
-- [Writing tables](writes/README.md): 216
+- [Writing tables](writes/README.md): 217
 - [Scheduling and recovery](recovery/README.md): 112
 - [The ledger, the store and running a cluster](cluster/README.md): 47
 - [Limits and sharing a fleet](sharing/README.md): 31

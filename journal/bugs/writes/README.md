@@ -142,6 +142,7 @@
 - [A write never ended if its owner alone lost the store as it committed](promises-21-cut-off-owner-keeps-commit.md)
 - [A statement that a warehouse denied never ended if its owner was reclaimed meanwhile](promises-denied-write-left-in-doubt.md)
 - [A statement at which its REST catalog failed every time never ended](writes-11-rest-keeps-failing.md)
+- [An expiry took over 20 s beside a few hundred other tables in a bucket](writes-check-of-other-tables-is-slow.md)
 - [A committing write that its successor had no room for never ended](writes-commit-without-room-never-ends.md)
 - [An expiry can take minutes while its coordinators are lost every few seconds](writes-expiry-starts-its-check-anew.md)
 - [A write to a warehouse that may only be read was committing for ever if one read of its log failed](writes-failed-look-after-a-denial.md)
