@@ -19,7 +19,7 @@ Each lane of faults has a seed of its own, so a seed's earlier faults are all st
 
 ## The runs
 The check asks for 16 cores of its own, and no run had them. "Own" means ten reserved cores, which a run kept about 85% busy. "Shared" means six more, on a machine whose load was 100 to 1,100.
-All but the first three ran with `GOGC=400`, to spare etcd and SeaweedFS some CPU time. Earlier harsh runs had 600 s of churn. Four of these had less, for want of time, and all had the eight sieges.
+All but the first two and the short run had `GOGC=400`, to spare etcd and SeaweedFS some CPU time. Earlier harsh runs had 600 s of churn. Four of these had less, for want of time, and all had the eight sieges.
 
 **No long or harsh run passed. In none that was judged was a row wrong or lost, and each caught every forgery that it tried.**
 
@@ -27,7 +27,7 @@ All but the first three ran with `GOGC=400`, to spare etcd and SeaweedFS some CP
 |---|---|---:|---:|---|---:|---:|---|
 | `8595d071` | harsh, before its lessons | 64637 | 600 | own, beside a build and then the next hour | 4,935 | 534 | **Failed**, 37: 25 over 180 s, 11 late in sieges, one audit log unread |
 | `8595d071` | full, a trial | 2 | 180 | shared | 871 | 120 | **Failed** three of the new floors, which were then set anew. The tables with upkeep got two more writers. |
-| `8595d071` | full | 74001 | 980 of 3,600 | own and shared, beside the harsh run | | | **Stopped** with 51 over 180 s, and not judged. Two runs at once are not sound. |
+| `8595d071` | full | 74001 | 970 of 3,600 | own and shared, beside the harsh run | | | **Stopped** with 51 over 180 s, and not judged. Two runs at once are not sound. |
 | `8595d071` | full | 74001 | 3,600 | own | 18,905 | 2,538 | **Failed**, 212: see below |
 | `8595d071` | short | 1 | 90 | shared | 655 | 56 | Passed |
 | `8595d071` | harsh | 47002 | 180 | shared | 2,560 | 163 | **Failed**, 110: 23 over 180 s, 83 late in sieges, 4 floors |
@@ -58,8 +58,8 @@ That points to a lack of CPU time, with the new outages and load on top, and doe
 - **Bursts of changes** [commit one by one](bugs/writes-changes-commit-one-by-one.md). That is open. It made six statements late with seed 64637, and two with 74002, whose two statements over 180 s were of such a burst too.
   Taking turns at the warehouse's log within a coordinator was weighed. It would save requests, but leave a table its same share of the commits, so it was not built.
 - **The attacker's siege** [still slows others](bugs/security-siege-slows-other-users.md): two statements with seed 64637, and seven with 74002.
-- **A statement that is sent just before a siege** is held to the limit of the one before. So two expiries and a creation were late that had then lost their owner's store or catalog. The rule was left as it is.
-- **Not explained:** with seed 64637, a creation through REST that lost its race took 47 s, and one read of the audit log lasted into the next siege. The rest of the shared cores' late statements were not traced.
+- **A statement that is sent just before a siege** is held to the limit of the one before. So two expiries with seed 64637 were late, whose owners had then lost the store or the catalog. The rule was left as it is.
+- **Not explained:** with seed 64637, a creation through REST that lost its race took 47 s, and one read of the audit log lasted into the next siege. With 74002, a creation's commit could not reach the store for 34 s. The shared cores' late statements were not traced.
 
 ## The runs that 0.3's manual listed
 Seeds 47201, 47002, 50901, 61733, 81004 and 81005 are in [the earlier entry](checking-changes-of-rows.md). Seed 71003 ran for an hour on `a645a251` and **failed**, with 16 violations and no wrong row:
