@@ -52,3 +52,8 @@ Each cause was shown by making the old test fail on purpose, unless the row says
 The first guess for the broadcast was the filter's cause. Keeping it from being saved changed nothing.
 Two exact counts of requests now allow for the hedges that the node reports, and `Path.glob` passes over a folder that has just been removed.
 At loads of 500 to 600 on 22 cores, tests that wait for a number of queries run out of time while the queries go on ending. Those were left as they are.
+
+## A test that passed by a bug
+test_bursts' test of a stable coordinator whose ledger is behind failed once `--max-running-adhoc 0` stopped offering the queue to peers.
+Until then the "full" coordinator had been emptied by the idle one, and had accepted the test's reads. So the path under test never ran.
+All its reads were sent before the ledger counted as behind, or after the writes had given up. They are now sent all along, and the assertions are the same.

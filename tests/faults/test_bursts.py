@@ -1,6 +1,7 @@
 """Stable coordinators keep a burst's pages off etcd's path, and leave no work undone that a peer would take."""
 
 import contextlib
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -70,13 +71,14 @@ def test_a_stable_coordinator_whose_ledger_is_behind_refuses_nothing_that_any_pe
     def accepted_read() -> str | None:
         # Each of these waits for the ledger, to be announced.
         writes = [Submission(door.url, "CREATE SCHEMA s") for _ in range(300)]
-        with ThreadPoolExecutor(20) as pool:
-            reads = [
-                pool.submit(lambda: (it := Submission(door.url, "SELECT 7")).wait() == 201 and it.id) for _ in range(60)
-            ]
-        for write in writes:
-            write.wait()
-        return next((read.result() for read in reads if read.result()), None)
+        # The ledger is behind only from when they have waited a while until they give up, so reads come all along.
+        reads = []
+        with ThreadPoolExecutor(1) as pool:
+            given_up = pool.submit(lambda: [write.wait() for write in writes])
+            while not given_up.done():
+                reads.append(Submission(door.url, "SELECT 7"))
+                time.sleep(0.1)
+        return next((read.id for read in reads if read.wait() == 201), None)
 
     query = wait_until(accepted_read, "a read to be accepted")
     relay.release()
