@@ -103,7 +103,7 @@ impl Capacity {
         // The fleet was not full for the whole of the first second. Without a queue, the estimate fades.
         let (shortfall, step) = match self.saturated_s {
             0 | 1 => (0.0, LEAST_STEP),
-            seconds => (1.0 - served / f64::from(slots), LEAST_STEP.max(2.0 / f64::from(seconds + 3))),
+            seconds => (1.0 - served / f64::from(slots.max(1)), LEAST_STEP.max(2.0 / f64::from(seconds + 3))),
         };
         self.shortfall += (shortfall - self.shortfall) * step;
         let long = sample.served_long.max(sample.long_attempts).min(slots.into());
@@ -225,6 +225,15 @@ mod tests {
         // The backlog is a minute's work at full speed, and 20 minutes' at a twentieth of it.
         assert_eq!([wait_after(40.0, 20), wait_after(2.0, 20), wait_after(2.0, 200)], [60.0, 90.0, 260.0]);
         assert_eq!(wait_after(20.0, 200), 120.0);
+    }
+
+    #[test]
+    fn a_queue_without_slots_leaves_a_rate_that_is_a_number() {
+        let mut capacity = Capacity::default();
+        for sample in [Sample { urgent: 5.0, ..Sample::default() }; 3].into_iter().chain([steady(); 60]) {
+            capacity.observe(sample, &Settings::default());
+        }
+        assert_eq!(capacity.rate().round(), 40.0);
     }
 
     fn steady() -> Sample {
