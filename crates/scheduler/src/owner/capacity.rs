@@ -98,12 +98,12 @@ impl Capacity {
         // New queries whose bytes say nothing of their work are hardly in the backlog, but they are in the urgent work.
         let has_queue = has_queue || sample.urgent > served * f64::from(STANDING_SECONDS);
         // While a slot is free, what is left of a query waits for its own earlier stages and not for a worker.
-        let is_saturated = has_queue && (sample.attempts >= slots || sample.store_is_limit);
+        let is_saturated = slots > 0 && has_queue && (sample.attempts >= slots || sample.store_is_limit);
         self.saturated_s = if is_saturated { self.saturated_s + 1 } else { 0 };
         // The fleet was not full for the whole of the first second. Without a queue, the estimate fades.
         let (shortfall, step) = match self.saturated_s {
             0 | 1 => (0.0, LEAST_STEP),
-            seconds => (1.0 - served / f64::from(slots.max(1)), LEAST_STEP.max(2.0 / f64::from(seconds + 3))),
+            seconds => (1.0 - served / f64::from(slots), LEAST_STEP.max(2.0 / f64::from(seconds + 3))),
         };
         self.shortfall += (shortfall - self.shortfall) * step;
         let long = sample.served_long.max(sample.long_attempts).min(slots.into());
@@ -228,12 +228,12 @@ mod tests {
     }
 
     #[test]
-    fn a_queue_without_slots_leaves_a_rate_that_is_a_number() {
+    fn a_queue_without_slots_says_nothing_of_the_rate() {
         let mut capacity = Capacity::default();
-        for sample in [Sample { urgent: 5.0, ..Sample::default() }; 3].into_iter().chain([steady(); 60]) {
+        for sample in [Sample { urgent: 5.0, ..Sample::default() }; 3].into_iter().chain([steady()]) {
             capacity.observe(sample, &Settings::default());
         }
-        assert_eq!(capacity.rate().round(), 40.0);
+        assert_eq!(capacity.rate(), 40.0);
     }
 
     fn steady() -> Sample {
