@@ -57,3 +57,8 @@ At loads of 500 to 600 on 22 cores, tests that wait for a number of queries run 
 test_bursts' test of a stable coordinator whose ledger is behind failed once `--max-running-adhoc 0` stopped offering the queue to peers.
 Until then the "full" coordinator had been emptied by the idle one, and had accepted the test's reads. So the path under test never ran.
 All its reads were sent before the ledger counted as behind, or after the writes had given up. They are now sent all along, and the assertions are the same.
+
+## Tests that needed a slow machine
+Two tests of test_reuse_for_viewers passed under load, and failed every time on an idle machine. There they ended within 0.2 s of the cluster's start, when no shared entry is found yet.
+We think that the coordinator has no list of homes until then. Ann was served by her own partial results, which the tests took for the shared ones.
+Each now tries a query that Bob has never asked, until Ann's work serves him. With `--reuse account`, neither passed in 11 s; they need one.

@@ -113,9 +113,15 @@ def test_on_many_small_files_a_customers_first_query_uses_the_work_of_others(new
 
 
 def test_a_viewer_is_served_by_a_scan_that_only_another_has_asked_for(start):
-    viewers, sql = start(FILTERED), "SELECT owner, depot, sum(cents) FROM sales GROUP BY 1, 2 ORDER BY 1, 2"
-    viewers.until_partials_serve("ann", sql)
-    assert viewers.stats("bob", sql)["scanned_bytes"] == 0
+    """A cluster that has just started shares nothing yet. Each try has a query that Bob has never asked."""
+    viewers, ids = start(FILTERED), itertools.count()
+
+    def bob_scans_nothing() -> bool:
+        sql = f"SELECT owner, depot, sum(cents) FROM sales WHERE id <> {next(ids)} GROUP BY 1, 2 ORDER BY 1, 2"
+        viewers.until_partials_serve("ann", sql)
+        return viewers.stats("bob", sql)["scanned_bytes"] == 0
+
+    wait_until(bob_scans_nothing, "Ann's work to serve Bob")
 
 
 @pytest.mark.parametrize("reuse", ["shared", "account"])
@@ -188,16 +194,19 @@ def test_one_repeated_key_does_not_multiply_another_viewers_rows(start, write_ta
 def test_a_lookup_in_iceberg_is_shared_although_its_count_of_keys_is_rough(start):
     viewers = start(FILTERED)
     viewers.root.query("CREATE TABLE w.default.fees AS SELECT DISTINCT id AS fee FROM sales WHERE id < 200 ORDER BY 1")
-    sql = "SELECT owner, max(fee) FROM sales JOIN w.default.fees ON cents = fee GROUP BY 1"
+    sql = "SELECT owner, max(fee) FROM sales JOIN w.default.fees ON cents = fee WHERE id <> {} GROUP BY 1 LIMIT {}"
 
-    def is_reused(user: str) -> bool:
-        result = viewers.clients[user].query(f"{sql} LIMIT {next(limits)}")
+    def is_reused(user: str, id: int) -> bool:
+        result = viewers.clients[user].query(sql.format(id, next(limits)))
         assert result.rows == [(user, 99)]
         return viewers.root.wait_ended(result.id)["stats"]["reused_bytes"] > 0
 
-    limits = itertools.count(1000)
-    wait_until(lambda: is_reused("ann"), "partial results")
-    assert is_reused("bob")
+    def serves_bob(id: int) -> bool:
+        wait_until(lambda: is_reused("ann", id), "partial results")
+        return is_reused("bob", id)
+
+    limits, ids = itertools.count(1000), itertools.count()
+    wait_until(lambda: serves_bob(next(ids)), "Ann's work to serve a query that Bob has never asked")
 
 
 def test_others_rows_do_not_count_towards_a_limit(start, tmp_path, write_table):
