@@ -71,3 +71,13 @@ A wheel was built from a clean clone around the later build's binary. Outside th
 | `test_cascade[patient]`, `test_planning_limits` | The same assertions, but nodes run at a high priority. They no longer meet a starved node. |
 | `test_bloom_filters` | The same assertions. The store now refuses writes until the kill, so that the keys are sure to be lost. |
 | `test_sharing`, the backlog on one coordinator | **Looser in one bound.** The 22.5 s of accepted work are now reckoned by the dearest query, not the cheapest, and scaled by the worker's share of a core. It gains a bound on `Retry-After`. |
+
+## After the last fix
+These ran on `b3a4b8fd`, with seed 802950000. `make test` and `make demo` passed on it too.
+
+| | |
+|---|---|
+| Two recorded runs under faults | 2,017 answers checked, and no objection. All seven mechanisms acted. |
+| The simulator | None of 25,000 seeds broke a promise. |
+| The differential search | None of 485 queries failed, and every optimization acted. |
+| The scripts of earlier bugs, started for two minutes | 203 passed, one ran out of time, and 125 were not reached. |
